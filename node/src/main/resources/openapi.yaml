@@ -69,14 +69,14 @@ paths:
       operationId: scanState
       summary: One page of a value, map or list of all a stage's keys. It needs the token that operates.
       parameters:
-        - {name: name, in: query, required: true, description: The state., schema: {type: string}}
-        - {name: stage, in: query, description: Needed only if more than one could be meant., schema: {type: string}}
-        - {name: prefix, in: query, description: Only the keys whose bytes begin with this., schema: {type: string}}
-        - {name: limit, in: query, description: The most values or entries in the page., schema: {type: integer, default: 1000, maximum: 10000}}
+        - &scanName {name: name, in: query, required: true, description: The state., schema: {type: string}}
+        - &scanStage {name: stage, in: query, description: Needed only if more than one could be meant., schema: {type: string}}
+        - &scanPrefix {name: prefix, in: query, description: Only the keys whose bytes begin with this., schema: {type: string}}
+        - &scanLimit {name: limit, in: query, description: The most values or entries in the page., schema: {type: integer, default: 1000, maximum: 10000}}
         - {name: cursor, in: query, description: The next of the page before., schema: {type: string}}
         - *versions
       responses:
-        "200":
+        "200": &scanPage
           description: Each key is read as it would be alone. A page may be short or empty, and only one without next is the last.
           content:
             application/json:
@@ -87,6 +87,15 @@ paths:
                   stage: {type: string}
                   results: {type: array, description: "As those of /v1/state, for the keys that have the state.", items: {type: object}}
                   next: {type: string}
+    post:
+      operationId: scanStateFromLongCursor
+      summary: The same, for a cursor that is too long for a URL.
+      parameters: [*scanName, *scanStage, *scanPrefix, *scanLimit, *versions]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ScanFrom"}}}
+      responses:
+        "200": *scanPage
   /v1/mend:
     post:
       operationId: mendKey

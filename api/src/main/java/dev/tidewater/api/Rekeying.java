@@ -3,6 +3,7 @@ package dev.tidewater.api;
 import dev.tidewater.api.spi.Expiry;
 import dev.tidewater.api.spi.ForwardingContext;
 import dev.tidewater.api.spi.KeyLayout;
+import dev.tidewater.api.spi.LateAtSource;
 import dev.tidewater.api.spi.SentRecord;
 import dev.tidewater.api.spi.TableLookup;
 import dev.tidewater.api.spi.TrialCall;
@@ -119,17 +120,19 @@ final class Rekeying<K, V> {
         byte[] bytes = sent.value();
         V value = bytes == null ? null : whole.valueCodec.decodeInput(bytes, 0, bytes.length);
         KeyedFunction<K, V> receiver = sent.call() < 0 ? function : whole.onLate.get(sent.call());
-        receiver.process(key, value, new AsSent(context, whole.input, sent, hasLateTopic()));
+        receiver.process(key, value, new AsSent(context, whole.input, sent, whole.isOfPipeline && hasLateTopic()));
     }
 
     private static final class AsSent extends ForwardingContext {
         private final String input;
         private final SentRecord sent;
-        private final boolean hasLateTopic;
 
-        AsSent(Context plain, String input, SentRecord sent, boolean hasLateTopic) {
+        /** Whether it is given to operators that may take late events. A job's function among them has a context of its own. */
+        private final boolean isForOperators;
+
+        AsSent(Context plain, String input, SentRecord sent, boolean isForOperators) {
             super(plain);
-            this.hasLateTopic = hasLateTopic;
+            this.isForOperators = isForOperators;
             this.input = input;
             this.sent = sent;
         }
@@ -145,10 +148,13 @@ final class Rekeying<K, V> {
         }
 
         @Override
+        public boolean wasLateAtSource() {
+            return sent.call() == SentRecord.LATE;
+        }
+
+        @Override
         public Timers timers() {
-            return sent.call() == SentRecord.LATE && !hasLateTopic
-                    ? new LateAtSource(plain.timers(), timestampMillis())
-                    : plain.timers();
+            return isForOperators ? plain.timers() : LateAtSource.around(plain.timers(), this);
         }
 
         @Override
@@ -157,34 +163,6 @@ final class Rekeying<K, V> {
                     sent.headers().orElseThrow(() -> new BadRecordException("its headers are malformed, or too many"));
             return Optional.of(
                     new InputRecord(input, sent.partition(), sent.offset(), sent.timestampMillis(), headers));
-        }
-    }
-
-    /** The back's watermark is the lowest of all partitions, so it may not show yet that an event was late in its own. */
-    private record LateAtSource(Timers plain, long eventMillis) implements Timers {
-        @Override
-        public long watermarkMillis() {
-            return Math.max(eventMillis, plain.watermarkMillis());
-        }
-
-        @Override
-        public long nowMillis() {
-            return plain.nowMillis();
-        }
-
-        @Override
-        public long latestNowMillis() {
-            return plain.latestNowMillis();
-        }
-
-        @Override
-        public void set(Timer timer) {
-            plain.set(timer);
-        }
-
-        @Override
-        public void cancel(Timer timer) {
-            plain.cancel(timer);
         }
     }
 }

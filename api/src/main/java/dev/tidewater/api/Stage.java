@@ -626,6 +626,7 @@ public final class Stage<K, V> {
         /** Returns a job of this one stage. */
         public Job process(KeyedFunction<K, V> function) {
             StageParts<K, V> built = parts.clone();
+            built.isOfPipeline = operatorsUse != null;
             built.keyUse = operatorsUse != null
                     ? operatorsUse
                     : parts.onTimer == null ? KeyUse.STATE : KeyUse.TIMERS_AMONG_EVENTS;

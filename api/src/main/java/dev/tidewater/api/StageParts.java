@@ -32,6 +32,7 @@ final class StageParts<K, V> implements Cloneable {
     boolean needsWholeBacklog;
     boolean erasesFunctionsTimers;
     boolean hasOnlyOperatorsTimers;
+    boolean isOfPipeline;
     boolean readsVersions;
 
     @Nullable

@@ -205,7 +205,7 @@ class SavepointsIT {
                 .contains("\"key\":\"i0\"", "\"value\":" + soldInAll(0) + "}");
 
         RemoteJob job = new LocalCluster(cluster.directory()).job();
-        Map<String, Object> first = JSON.std.mapFrom(job.scan(query("name=count&limit=7")));
+        Map<String, Object> first = JSON.std.mapFrom(job.scan(query("name=count&limit=7"), Optional.empty()));
         job.repartition(new Repartition("split", Optional.empty(), Optional.empty()));
         List<Object> keys = new ArrayList<>();
         for (Map<String, Object> page = first; ; ) {
@@ -215,7 +215,7 @@ class SavepointsIT {
                 break;
             }
             Query next = query("name=count&limit=7&cursor=" + page.get("next"));
-            page = JSON.std.mapFrom(Poll.whileUnavailable(Run.PATIENCE, () -> job.scan(next)));
+            page = JSON.std.mapFrom(Poll.whileUnavailable(Run.PATIENCE, () -> job.scan(next, Optional.empty())));
         }
         assertThat(keys).hasSize(CUSTOMERS).doesNotHaveDuplicates();
 
@@ -223,7 +223,7 @@ class SavepointsIT {
         assertThat(cluster.run("scan", "items", "--cursor=" + first.get("next")).failsInOneLine())
                 .contains("not one that this scan gave");
         assertThat(cluster.run("scan", "items", "--cursor=%").failsInOneLine()).contains("not one that this scan gave");
-        assertThatThrownBy(() -> job.scan(query("name=count&limit=0"))).hasMessageContaining("from 1 to 10000");
+        assertThatThrownBy(() -> job.scan(query("name=count&limit=0"), Optional.empty())).hasMessageContaining("from 1 to 10000");
 
         assertThat(cluster.run("savepoint", "export", savepoint, "--state=sold").succeeds())
                 .hasLineCount(soldAtSavepoint.size() + 2);

@@ -8,6 +8,7 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.spi.ForwardingContext;
 import dev.tidewater.api.spi.GuardedTimers;
+import dev.tidewater.api.spi.LateAtSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -132,7 +133,7 @@ final class Processing<K, V, R> implements Operator<K, V> {
 
         @Override
         public Timers timers() {
-            return new GuardedTimers(plain.timers(), Name.TAG_START);
+            return new GuardedTimers(LateAtSource.around(plain.timers(), plain), Name.TAG_START);
         }
     }
 }

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * The base of every context that stands before another. It passes on all but state and timers, so a new method of {@link Context} is
  * forwarded here and nowhere else. A job has no need of this class.
  */
-public abstract class ForwardingContext implements Context, SourceMark.Carrier, SkippedTimer.Carrier, StoredFormats {
+public abstract class ForwardingContext
+        implements Context, SourceMark.Carrier, SkippedTimer.Carrier, LateAtSource.Carrier, StoredFormats {
     protected final Context plain;
 
     protected ForwardingContext(Context plain) {
@@ -61,6 +62,11 @@ public abstract class ForwardingContext implements Context, SourceMark.Carrier, 
     @Override
     public boolean isLateEvent() {
         return plain.isLateEvent();
+    }
+
+    @Override
+    public boolean wasLateAtSource() {
+        return LateAtSource.appliesTo(plain);
     }
 
     @Override

@@ -129,7 +129,7 @@ final class QueryHandler {
         KeyHandle key = backend.open(read.key());
         if (read.cells().isPresent()) {
             long nowMillis = taskContext.stages().clock().nowMillis();
-            long watermark = owner.marks().committedWatermarkOf(key.hash());
+            long watermark = owner.marks().watermarkOf(key.hash(), isAnsweredAtOnce(owner, key, reading));
             Selection cells = read.cells().get();
             Optional<String> objection = NamedCells.objectionTo(call, cells);
             if (objection.isPresent()) {
@@ -176,7 +176,7 @@ final class QueryHandler {
     private void view(RangeProcessor owner, JobCall<?, ?> call, KeyHandle key, Reading reading) {
         StateBackend backend = owner.state().backend();
         long nowMillis = taskContext.stages().clock().nowMillis();
-        long watermark = owner.marks().committedWatermarkOf(key.hash());
+        long watermark = owner.marks().watermarkOf(key.hash(), isAnsweredAtOnce(owner, key, reading));
         int partition = call.partitionOf(key.bytes());
         call.serve(owner.undeclared());
         taskContext.running().enterView(partition, key.bytes());
@@ -244,11 +244,15 @@ final class QueryHandler {
         }
     }
 
-    private void answer(RangeProcessor owner, KeyHandle key, Optional<byte[]> view, Reading reading) {
-        boolean allowStale = reading.request.allowStale();
-        boolean atOnce = allowStale
+    /** If so, it is as of the last commit that counts. Any other is as of now. */
+    private boolean isAnsweredAtOnce(RangeProcessor owner, KeyHandle key, Reading reading) {
+        return reading.request.allowStale()
                 && owner.checkpoints().lastCommitOf(key)
                         <= taskContext.committer().counted();
+    }
+
+    private void answer(RangeProcessor owner, KeyHandle key, Optional<byte[]> view, Reading reading) {
+        boolean atOnce = isAnsweredAtOnce(owner, key, reading);
         ReadAnswer answer = owner.checkpoints().answer(view, key.hash(), atOnce);
         int bytes = answer.bytes();
         if (bytes > ReadAnswer.MAX_BYTES) {

@@ -122,7 +122,7 @@ final class ScanHandler {
             return (_, _) -> true;
         }
         IntToLongFunction time =
-                expiry.domain() == Timer.Domain.EVENT_TIME ? owner.marks().committedWatermarks() : _ -> nowMillis;
+                expiry.domain() == Timer.Domain.EVENT_TIME ? owner.marks().sealedWatermarks() : _ -> nowMillis;
         return (hash, cell) -> NamedCells.outlives(
                 expiry.hidesThrough(time.applyAsLong(hash)), cell.array(), cell.valueStart(), cell.valueLength());
     }

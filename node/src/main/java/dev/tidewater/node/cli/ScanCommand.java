@@ -67,16 +67,19 @@ final class ScanCommand implements Runnable {
         }
     }
 
-    private byte[] pageAt(RemoteJob job, Optional<String> position) {
-        Query query = new Query()
+    private Query query() {
+        return new Query()
                 .with("name", state)
                 .with("stage", stage)
                 .with("prefix", prefix)
                 .with("versions", showsVersions)
-                .with("limit", Selection.MAX_CELLS)
-                .with("cursor", position.orElse(null));
+                .with("limit", Selection.MAX_CELLS);
+    }
+
+    private byte[] pageAt(RemoteJob job, Optional<String> position) {
         try {
-            return Poll.whileUnavailable(position.isPresent() ? PATIENCE : Duration.ZERO, () -> job.scan(query));
+            return Poll.whileUnavailable(
+                    position.isPresent() ? PATIENCE : Duration.ZERO, () -> job.scan(query(), position));
         } catch (UnavailableException e) {
             throw new UnavailableException(e.getMessage()
                     + position.map(at -> "; the scan is incomplete, and goes on with --cursor " + at)

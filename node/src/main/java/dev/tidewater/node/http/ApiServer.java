@@ -36,7 +36,7 @@ public final class ApiServer implements AutoCloseable {
     private ApiServer(InetSocketAddress address, String advertisedHost, Optional<SSLContext> tls, Guard guard)
             throws IOException {
         this.guard = guard;
-        this.listener = new HttpListener(tls, this::replyTo);
+        this.listener = new HttpListener(tls, this::replyTo, this::maxBodyBytesOf);
         String host = advertisedHost.contains(":") ? "[" + advertisedHost + "]" : advertisedHost;
         this.url = (tls.isPresent() ? "https://" : "http://") + host + ":" + listener.bind(address);
     }
@@ -95,6 +95,17 @@ public final class ApiServer implements AutoCloseable {
                                 : noRoute(request, atPath, complete)));
     }
 
+    private int maxBodyBytesOf(Request head) {
+        return routes.stream()
+                .filter(route -> route.covers(head.rawPath()) && route.method().equals(head.method()))
+                .findFirst()
+                .filter(route -> route.maxBodyBytes() > MAX_BODY_BYTES
+                        && orError(head, () -> guard.refusal(head, route.access()))
+                                .isEmpty())
+                .map(Route::maxBodyBytes)
+                .orElse(MAX_BODY_BYTES);
+    }
+
     /** What a node waits for names its brokers and its store. */
     private boolean isTrusted(Request request) {
         return orError(request, () -> guard.refusal(request, Route.Access.READ)).isEmpty();
@@ -114,8 +125,10 @@ public final class ApiServer implements AutoCloseable {
     }
 
     private static Response follow(Route route, Request request) {
-        return request.body().length > MAX_BODY_BYTES
-                ? Response.error(HTTP_ENTITY_TOO_LARGE, "the body is over " + MAX_BODY_BYTES + " bytes")
+        long bytes = request.header("Content-Length").map(Long::parseLong).orElse(0L);
+        int limit = bytes == 0 ? MAX_BODY_BYTES : route.maxBodyBytes();
+        return Math.max(bytes, request.body().length) > limit
+                ? Response.error(HTTP_ENTITY_TOO_LARGE, "the body is over " + limit + " bytes")
                 : route.handler().apply(request);
     }
 

@@ -1,6 +1,7 @@
 package dev.tidewater.node.http;
 
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import com.sun.net.httpserver.Headers;
 import dev.tidewater.adapters.transport.UnauthenticatedLimit;
@@ -37,6 +38,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +57,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final int CHUNK_BYTES = 32 << 10;
 
+    /** A body lies in a buffer that may have just doubled, in its request, and in what is parsed from it. */
+    private static final int COPIES_OF_BODY = 6;
+
     /**
      * A job's handlers can hold every carrier of the virtual threads, and metrics and reads must still be answered then. Requests
      * beyond these few threads do get virtual ones.
@@ -72,14 +77,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final UnauthenticatedLimit.Account account;
     private final AnswerRoom room;
     private final Function<Request, Reply> replies;
+    private final ToIntFunction<Request> maxBodyBytes;
     private final ByteArrayOutputStream body = new ByteArrayOutputStream();
     private @Nullable HttpRequest head;
+    private int bodyLimit = MAX_BODY_BYTES;
     private boolean answering;
     private boolean sending;
     private boolean keepAlive;
 
     HttpConnection(
-            Channel channel, UnauthenticatedLimit.Account account, AnswerRoom room, Function<Request, Reply> replies) {
+            Channel channel,
+            UnauthenticatedLimit.Account account,
+            AnswerRoom room,
+            Function<Request, Reply> replies,
+            ToIntFunction<Request> maxBodyBytes) {
+        this.maxBodyBytes = maxBodyBytes;
         this.room = room;
         this.channel = channel;
         this.account = account;
@@ -102,6 +114,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (part instanceof HttpRequest request) {
             head = request;
             body.reset();
+            if (!makeRoomForBodyOf(request)) {
+                refuse(Response.error(HTTP_UNAVAILABLE, AnswerRoom.FULL));
+                return;
+            }
             if (HttpUtil.is100ContinueExpected(request)) {
                 var _ = channel.writeAndFlush(
                         new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -109,8 +125,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
         if (part instanceof HttpContent content) {
             // One byte more than is allowed shows that there were too many.
-            int kept = Math.min(content.content().readableBytes(), MAX_BODY_BYTES + 1 - body.size());
+            int kept = Math.min(content.content().readableBytes(), bodyLimit + 1 - body.size());
             body.writeBytes(ByteBufUtil.getBytes(content.content().readSlice(kept)));
+            if (hasLargeBody()) {
+                account.clear();
+            }
         }
         if (part instanceof LastHttpContent && head != null) {
             answer(head);
@@ -133,6 +152,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         var _ = context.close();
     }
 
+    /** A large body keeps its room until the connection closes, so its request is the last. Returns false if there is none. */
+    private boolean makeRoomForBodyOf(HttpRequest wire) {
+        long bytes = HttpUtil.getContentLength(wire, 0L);
+        try {
+            if (bytes <= MAX_BODY_BYTES || bytes > maxBodyBytes.applyAsInt(requestOf(wire))) {
+                return true;
+            }
+        } catch (IllegalArgumentException _) {
+            // It is refused once it has been read.
+            return true;
+        }
+        AnswerRoom.Claim claim = room.newClaim();
+        var _ = channel.closeFuture().addListener(_ -> claim.release());
+        bodyLimit = (int) bytes;
+        return claim.take(COPIES_OF_BODY * bytes);
+    }
+
+    private boolean hasLargeBody() {
+        return bodyLimit > MAX_BODY_BYTES;
+    }
+
     private void answer(HttpRequest wire) {
         Request request;
         try {
@@ -144,6 +184,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         Reply reply = replies.apply(request);
         answering = true;
         keepAlive = reply.isAuthenticated()
+                && !hasLargeBody()
                 && HttpUtil.isKeepAlive(wire)
                 && wire.protocolVersion().equals(HttpVersion.HTTP_1_1);
         boolean withBody = !wire.method().equals(HttpMethod.HEAD);
@@ -176,9 +217,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void refuse(String why) {
+        refuse(Response.error(HTTP_BAD_REQUEST, why));
+    }
+
+    private void refuse(Response response) {
         answering = true;
         keepAlive = false;
-        var _ = send(Response.error(HTTP_BAD_REQUEST, why), true);
+        var _ = send(response, true);
     }
 
     private void sendFromOtherThread(Response response, boolean withBody, AnswerRoom.Claim claim) {

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 
@@ -41,10 +42,19 @@ final class HttpListener implements AutoCloseable {
     private final AnswerRoom room = new AnswerRoom(Runtime.getRuntime().maxMemory() / ANSWER_HEAP_SHARES);
     private final Optional<SSLContext> tls;
     private final Function<Request, HttpConnection.Reply> replies;
+    private final ToIntFunction<Request> maxBodyBytes;
     private int connections;
 
-    /** @param replies is called on the I/O thread */
-    HttpListener(Optional<SSLContext> tls, Function<Request, HttpConnection.Reply> replies) {
+    /**
+     * Both functions are called on the I/O thread.
+     *
+     * @param maxBodyBytes is given a request whose body has yet to be read
+     */
+    HttpListener(
+            Optional<SSLContext> tls,
+            Function<Request, HttpConnection.Reply> replies,
+            ToIntFunction<Request> maxBodyBytes) {
+        this.maxBodyBytes = maxBodyBytes;
         this.tls = tls;
         this.replies = replies;
     }
@@ -90,7 +100,7 @@ final class HttpListener implements AutoCloseable {
                         new IdleStateHandler(0, 0, IDLE_SECONDS),
                         new RequestDecoder(),
                         new HttpResponseEncoder(),
-                        new HttpConnection(channel, account, room, replies));
+                        new HttpConnection(channel, account, room, replies, maxBodyBytes));
     }
 
     private static SslHandler accepting(SSLContext context) {

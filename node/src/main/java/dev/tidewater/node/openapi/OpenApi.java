@@ -22,6 +22,7 @@ import dev.tidewater.node.document.ResetInput;
 import dev.tidewater.node.document.ResumeOutput;
 import dev.tidewater.node.document.RetryRecord;
 import dev.tidewater.node.document.SavepointInfo;
+import dev.tidewater.node.document.ScanFrom;
 import dev.tidewater.node.document.SkipRecord;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.document.WorkerGone;
@@ -59,6 +60,7 @@ public final class OpenApi {
             SavepointInfo.All.class,
             SavepointInfo.Deleted.class,
             SavepointInfo.Order.class,
+            ScanFrom.class,
             Scene.class,
             Scene.Trends.class,
             SkipRecord.class,

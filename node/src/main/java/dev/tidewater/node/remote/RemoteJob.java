@@ -15,6 +15,7 @@ import dev.tidewater.node.document.RemedyRequest;
 import dev.tidewater.node.document.RemedyResult;
 import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.document.Rescale;
+import dev.tidewater.node.document.ScanFrom;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.security.Caller;
@@ -43,6 +44,9 @@ public final class RemoteJob {
 
     /** A running node tries for seconds before it answers 503, so not all of a large job's nodes are asked. */
     private static final int MAX_FRUITLESS = 2;
+
+    /** A node takes a line of 64 KiB. Those of 47b3386f1 take a cursor nowhere else. */
+    private static final int MAX_QUERY_CHARS = 63 << 10;
 
     private final List<String> urls;
     private final Caller caller;
@@ -111,8 +115,12 @@ public final class RemoteJob {
         return get("/v1/state" + query).okBody();
     }
 
-    public byte[] scan(Query query) {
-        return get("/v1/scan" + query).okBody();
+    public byte[] scan(Query query, Optional<String> cursor) {
+        if (cursor.isPresent() && query.toString().length() + cursor.get().length() > MAX_QUERY_CHARS) {
+            return call("POST", "/v1/scan" + query, Json.write(new ScanFrom(cursor.get())))
+                    .okBody();
+        }
+        return get("/v1/scan" + query.with("cursor", cursor.orElse(null))).okBody();
     }
 
     public Mended mend(Query query, byte[] order) {

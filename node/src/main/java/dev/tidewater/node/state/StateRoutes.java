@@ -19,6 +19,7 @@ import dev.tidewater.engine.protocol.Request.Read;
 import dev.tidewater.engine.protocol.Scan;
 import dev.tidewater.engine.protocol.Selection;
 import dev.tidewater.node.document.Mended;
+import dev.tidewater.node.document.ScanFrom;
 import dev.tidewater.node.http.AnswerRoom;
 import dev.tidewater.node.http.Request;
 import dev.tidewater.node.http.Response;
@@ -69,7 +70,15 @@ public final class StateRoutes {
         // Like an export, a scan gives away every key, which a token that only reads could not find out otherwise.
         return List.of(
                 Route.get("/v1/state", Route.Access.READ, this::read),
-                Route.get("/v1/scan", Route.Access.OPERATE, this::scan),
+                Route.get("/v1/scan", Route.Access.OPERATE, request -> scan(request, request.parameter("cursor"))),
+                Route.post(
+                                "/v1/scan",
+                                Route.Access.OPERATE,
+                                request -> scan(
+                                        request,
+                                        Optional.of(
+                                                request.bodyAs(ScanFrom.class).cursor())))
+                        .takingBodiesOf(ScanFrom.MAX_BYTES),
                 Route.post("/v1/mend", Route.Access.OPERATE, this::mend));
     }
 
@@ -150,7 +159,7 @@ public final class StateRoutes {
                 });
     }
 
-    private Response scan(Request request) {
+    private Response scan(Request request, Optional<String> cursor) {
         String name = request.parameter("name")
                 .orElseThrow(() -> new IllegalArgumentException("name the state to scan, as in ?name=total"));
         Stage<?, ?> stage = stageFor(request.parameter("stage"), Optional.of(name));
@@ -160,9 +169,7 @@ public final class StateRoutes {
                 state.selectAll(
                         request.parameter("limit").map(StateRoutes::limit).orElse(DEFAULT_LIMIT)),
                 request.bytesOf("prefix").findFirst().orElse(new byte[0]));
-        Scan.Cursor from = request.parameter("cursor")
-                .map(text -> CursorText.parse(scan, text))
-                .orElse(Scan.Cursor.START);
+        Scan.Cursor from = cursor.map(text -> CursorText.parse(scan, text)).orElse(Scan.Cursor.START);
         ResultWriter results = new ResultWriter(stage, Optional.of(state), request.isSet("versions"));
         return respond(stage, request.room(), (out, body) -> writeScan(out, body, results, state, scan, from));
     }

@@ -55,8 +55,7 @@ class OperatorsDeadEndsTest {
 
         Throwable refusal = catchThrowable(() -> rekeyed.applyTo(withTimer, List.of()));
 
-        KnownBug.expectFailure(
-                "UW3", "to \"in\":\"checked\"", () -> assertThat(refusal).hasMessageContaining("byKey()"));
+        assertThat(refusal).hasMessageContainingAll("byKey()", "Only if every sender spells keys exactly");
     }
 
     @Test

@@ -11,17 +11,26 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.Stage;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Scan;
+import dev.tidewater.engine.protocol.Selection;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.jobs.Spellings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -49,32 +58,40 @@ class TruthfulAnswersTest {
 
     @Test
     void aCallIsToldThatItsTimeIsLateThoughAnotherPartitionIsQuiet() {
-        assertThat(latenessOfThreeEvents(TEXT)).containsExactly("false", "false", "true");
+        assertThat(latenessOfThreeEvents(askingLateness(TEXT))).containsExactly("false", "false", "true");
     }
 
     @Test
     void soItIsInARekeyedStage() {
-        List<String> told = latenessOfThreeEvents(Spellings.ANY_CASE);
+        assertThat(latenessOfThreeEvents(askingLateness(Spellings.ANY_CASE))).containsExactly("false", "false", "true");
+    }
 
-        KnownBug.expectFailure(
-                "CT9",
-                "[\"false\", \"false\", \"false\"]",
-                () -> assertThat(told).containsExactly("false", "false", "true"));
+    @Test
+    void andInAPipelinesFunctionThere() {
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(allowingLateness(Spellings.ANY_CASE))
+                .byKey()
+                .<String>process(
+                        "ask",
+                        (_, _, context, out) -> out.accept("" + context.timers().isLate(context.timestampMillis())))
+                .to(RESULTS);
+
+        assertThat(latenessOfThreeEvents(pipeline.job())).containsExactly("false", "false", "true");
     }
 
     @Test
     void aReadOfAJobAtRestHasNoEntryThatHadExpiredAtItsOffset() {
-        assertThat(readsWithAnExpiredEntry(1_000)).isZero();
+        assertThat(answersWithAnExpiredEntry(1_000, TruthfulAnswersTest::read)).isZero();
     }
 
     @Test
     void norHasOneUnderLoad() {
-        long wrong = readsWithAnExpiredEntry(5);
+        assertThat(answersWithAnExpiredEntry(5, TruthfulAnswersTest::read)).isZero();
+    }
 
-        KnownBug.expectFailure(
-                "CT10",
-                "an expired entry",
-                () -> assertThat(wrong).as("reads with an expired entry").isZero());
+    @Test
+    void norHasAScan() {
+        assertThat(answersWithAnExpiredEntry(15, TruthfulAnswersTest::scan)).isZero();
     }
 
     private static long offsetAfterTenRecords(Codec<String> keys) {
@@ -96,14 +113,21 @@ class TruthfulAnswersTest {
         return answers.getFirst().offset();
     }
 
-    /** The third is 14 s behind its partition's watermark, which is within the allowed lateness. */
-    private static List<String> latenessOfThreeEvents(Codec<String> keys) {
-        StagedResults job = new StagedResults(Job.reading(INPUT, keys, TEXT)
-                .eventTime(byValue().allowingLateness(Duration.ofSeconds(30)))
+    private static Stage.Builder<String, String> allowingLateness(Codec<String> keys) {
+        return Job.reading(INPUT, keys, TEXT).eventTime(byValue().allowingLateness(Duration.ofSeconds(30)));
+    }
+
+    private static Job askingLateness(Codec<String> keys) {
+        return allowingLateness(keys)
                 .keeping(COUNT)
                 .writing(RESULTS)
                 .process((key, _, context) ->
-                        context.emit(RESULTS, key, "" + context.timers().isLate(context.timestampMillis())))) {};
+                        context.emit(RESULTS, key, "" + context.timers().isLate(context.timestampMillis())));
+    }
+
+    /** The third is 14 s behind its partition's watermark, which is within the allowed lateness. */
+    private static List<String> latenessOfThreeEvents(Job asking) {
+        StagedResults job = new StagedResults(asking) {};
         job.cluster.kafka().grow(INPUT, 2);
         job.startOneWorker();
         long startMillis = job.nowMillis() - 60_000;
@@ -113,7 +137,8 @@ class TruthfulAnswersTest {
     }
 
     /** The record at offset n has the time 50 n ms, so an answer's offset gives its watermark. The view is the time of the oldest entry. */
-    private static long readsWithAnExpiredEntry(long pauseMillis) {
+    private static long answersWithAnExpiredEntry(
+            long pauseMillis, BiConsumer<StagedResults, List<ReadAnswer>> reader) {
         StagedResults job = new StagedResults(Job.reading(INPUT, TEXT, TEXT)
                 .eventTime(byValue())
                 .expiring(SEEN, Ttl.inEventTime(Duration.ofMillis(TTL_MILLIS)))
@@ -126,7 +151,7 @@ class TruthfulAnswersTest {
             job.write(INPUT, "key", "" + offset * STEP_MILLIS);
             job.passMillis(pauseMillis);
             if (offset >= 100) {
-                read(job, answers);
+                reader.accept(job, answers);
             }
             job.passMillis(pauseMillis);
         }
@@ -147,6 +172,22 @@ class TruthfulAnswersTest {
                 .read(
                         new Request.Read(INPUT, TEXT.encode("key"), Optional.empty(), false),
                         result -> answers.add(((Result.Ok<ReadAnswer>) result).value()));
+    }
+
+    /** Gives each row the view that a read would have had. */
+    private static void scan(StagedResults job, List<ReadAnswer> answers) {
+        byte[] from = CellNames.startOf(SEEN.name() + ".ttl");
+        Selection first = new Selection(from, CellNames.endOfState(from), 1, new JobSchema.Formats("", List.of()));
+        job.operator.client().scan(new Scan(INPUT, first, new byte[0]), Scan.Cursor.START, result -> {
+            ReadAnswer row =
+                    ((Result.Ok<Scan.Page>) result).value().rows().getFirst().answer();
+            CellReader cell = new CellReader().reset(row.view().orElseThrow());
+            assertThat(cell.next()).isTrue();
+            long endMillis = StoredExpiry.unstamp(cell.array(), cell.valueStart(), cell.valueLength())
+                    .endMillis();
+            answers.add(
+                    new ReadAnswer(Optional.of(TEXT.encode("" + (endMillis - TTL_MILLIS))), row.epoch(), row.offset()));
+        });
     }
 
     private static String viewOf(ReadAnswer answer) {

@@ -7,7 +7,6 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -16,6 +15,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A walk over a map must cost in proportion to its entries. The bytes that it allocates stand for its time. */
 class WalkAfterPutsTest extends StagedResults {
@@ -30,20 +31,16 @@ class WalkAfterPutsTest extends StagedResults {
 
     @Test
     void itIsCheapIfTheLookupsWereAnsweredFirst() {
-        assertThat(bytesPerEntry(true)).isLessThan(MAX_BYTES_PER_ENTRY);
+        assertThat(bytesPerEntry(true, "walk")).isLessThan(MAX_BYTES_PER_ENTRY);
     }
 
-    @Test
-    void alsoIfLookupsPutsAndTheWalkComeInOneBacklog() {
-        long bytes = bytesPerEntry(false);
-
-        KnownBug.expectFailure(
-                "SX5",
-                "bytes for each entry",
-                () -> assertThat(bytes).as("bytes for each entry").isLessThan(MAX_BYTES_PER_ENTRY));
+    @ParameterizedTest
+    @ValueSource(strings = {"walk", "walk-back"})
+    void alsoIfLookupsPutsAndTheWalkComeInOneBacklog(String walk) {
+        assertThat(bytesPerEntry(false, walk)).isLessThan(MAX_BYTES_PER_ENTRY);
     }
 
-    private long bytesPerEntry(boolean areLookupsAnsweredFirst) {
+    private long bytesPerEntry(boolean areLookupsAnsweredFirst, String walk) {
         startOneWorker();
         write(INPUT, "key", "put 0");
         write(INPUT, "key", "put 500");
@@ -63,7 +60,7 @@ class WalkAfterPutsTest extends StagedResults {
         for (int first = STORED; first < STORED + ADDED; first += 500) {
             backlog.add("put " + first);
         }
-        backlog.add("walk");
+        backlog.add(walk);
         writeAtOnce(backlog);
         long before = allocatedBytes();
         pass(1);
@@ -95,7 +92,8 @@ class WalkAfterPutsTest extends StagedResults {
             case "get" -> assertThat(readings.get(number(event, 1))).isNull();
             default -> {
                 long sum = 0;
-                for (Map.Entry<Long, Long> reading : readings.scan()) {
+                for (Map.Entry<Long, Long> reading :
+                        event.equals("walk") ? readings.scan() : readings.scan().descending()) {
                     sum += reading.getValue();
                 }
                 context.emit(RESULTS, key, "" + sum);

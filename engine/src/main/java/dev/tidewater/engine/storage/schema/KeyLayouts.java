@@ -153,8 +153,11 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
         if (hasTimersAmongEvents(stage)) {
             throw new IllegalArgumentException(
                     ("stage %1$s is re-keyed, and this code gives it event time and a function with timers. In a backlog an event could then pass a timer"
-                                    + " that is due. Put inTimeOrder() before the function. Or export a savepoint with the old code, change \"%1$s\":\"rekeyed\""
-                                    + " to \"%1$s\":\"checked\" in its first line, and import that with this code and --start exported")
+                                    + " that is due. Keep the function as it is, and put the timers in a second one, in a stage of its own: in a pipeline,"
+                                    + " behind byKey(), with inTimeOrder() if timers in event time must fire before later events."
+                                    + " Only if every sender spells keys exactly as the job's codec does, you can instead export a"
+                                    + " savepoint with the old code, change \"%1$s\":\"rekeyed\" to \"%1$s\":\"checked\" in its first line, and import that with this code"
+                                    + " and --start exported. Any other spelling would block that job")
                             .formatted(stage.name()));
         }
     }

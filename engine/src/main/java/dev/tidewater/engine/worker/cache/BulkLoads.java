@@ -95,9 +95,7 @@ final class BulkLoads {
             for (LoadedPages load : loads) {
                 CachedPage page = count(load.answering(key, query));
                 if (page != null) {
-                    List<CachedPage> gaps = new ArrayList<>(2);
-                    memory.editor.fillGaps(key, page.toPage(), false, gaps);
-                    return new LoadedPages(gaps).answering(key, query);
+                    return new LoadedPages(memory.editor.cutGapFor(query, key, page)).answering(key, query);
                 }
             }
             return null;

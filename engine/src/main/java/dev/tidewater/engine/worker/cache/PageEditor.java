@@ -4,6 +4,7 @@ import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.Page;
+import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.cell.RangeDeletions.Stretch;
 import dev.tidewater.engine.worker.state.WriteSet;
 import java.util.ArrayList;
@@ -46,6 +47,23 @@ final class PageEditor {
             growth += key.add(pieces.get(i));
         }
         return growth;
+    }
+
+    /** Takes from a page only the one gap that a query begins in. A walk asks for each gap, and the key may have thousands there. */
+    List<CachedPage> cutGapFor(PageQuery query, CachedKey key, CachedPage page) {
+        byte[] place = query.backward() ? query.until() : query.from();
+        CachedPage before = key.lower(place);
+        CachedPage after = key.ceiling(place);
+        byte[] from = before == null ? page.from : CellNames.later(before.until, page.from);
+        byte[] until = after == null ? page.until : CellNames.earlier(after.from, page.until);
+        List<CachedPage> pieces = new ArrayList<>(2);
+        if (Arrays.equals(from, page.from) && Arrays.equals(until, page.until)) {
+            pieces.add(newPage(from, until, page.cells, 0));
+        } else {
+            beginCutting(page.cells);
+            cut(from, until, 0, UNCACHED_PAGE_BYTES, pieces);
+        }
+        return pieces;
     }
 
     private static boolean isAllGap(CachedKey key, Page loaded) {

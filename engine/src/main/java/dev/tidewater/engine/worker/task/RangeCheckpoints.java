@@ -43,6 +43,7 @@ public final class RangeCheckpoints {
 
     private Checkpoint sealed;
     private Checkpoint counted;
+    private long sealedWatermark;
     private long countedWatermark;
 
     RangeCheckpoints(
@@ -67,6 +68,7 @@ public final class RangeCheckpoints {
                 taskContext.stages().of(start.range().partition()).stage().isInternal();
         this.sealed = start;
         this.counted = start;
+        this.sealedWatermark = start.watermark();
         this.countedWatermark = start.watermark();
     }
 
@@ -80,7 +82,12 @@ public final class RangeCheckpoints {
         return counted;
     }
 
-    /** The highest that its calls have seen in a commit that counts. With several sources, a checkpoint's can be higher. */
+    /** The highest that its calls have seen in a sealed commit. With several sources, a checkpoint's can be higher. */
+    long sealedWatermark() {
+        return sealedWatermark;
+    }
+
+    /** The same for a commit that counts. */
     long countedWatermark() {
         return countedWatermark;
     }
@@ -198,6 +205,7 @@ public final class RangeCheckpoints {
                 tables.confirmation(),
                 tables.sweptDeletionMillis() > sealed.sweptDeletionMillis() ? tables.sweptDeletionMillis() : 0);
         sealed = input.withAppendTimes(section.applyTo(sealed));
+        sealedWatermark = seenWatermark;
         if (groups.length > 0) {
             termContext.localFiles().uploadPace().onChanges(groups.length);
             state.lineage()

@@ -76,16 +76,24 @@ public final class RangeMarks {
         return position.offset() < versionLoads.endOf(partition);
     }
 
-    /** No crash can take this back, so even a stale read may go by it. */
-    public long committedWatermarkOf(int hash) {
-        return committedWatermarks().applyAsLong(hash);
+    /**
+     * The watermark at the offset that {@link RangeCheckpoints#answer} names. A crash can take it back unless {@code countedOnly},
+     * so whatever has gone by it must then wait for the next commit.
+     */
+    public long watermarkOf(int hash, boolean countedOnly) {
+        return countedOnly
+                ? watermarksAt(checkpoints.counted(), checkpoints.countedWatermark())
+                        .applyAsLong(hash)
+                : Math.max(position.watermark(), sealedWatermarks().applyAsLong(hash));
     }
 
-    /** By hash, as they are now. The function is thread-safe, since what it is made of never changes. */
-    public IntToLongFunction committedWatermarks() {
-        Checkpoint counted = checkpoints.counted();
-        long seen = checkpoints.countedWatermark();
-        return counted.added().isEmpty() ? counted::watermarkOf : hash -> Math.max(seen, keys.leastWatermarkOf(hash));
+    /** By hash, at the last commit sealed. The function is thread-safe, since what it is made of never changes. */
+    public IntToLongFunction sealedWatermarks() {
+        return watermarksAt(checkpoints.sealed(), checkpoints.sealedWatermark());
+    }
+
+    private IntToLongFunction watermarksAt(Checkpoint commit, long seen) {
+        return commit.added().isEmpty() ? commit::watermarkOf : hash -> Math.max(seen, keys.leastWatermarkOf(hash));
     }
 
     public Holding holding() {

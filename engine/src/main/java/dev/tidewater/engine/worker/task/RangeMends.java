@@ -111,7 +111,7 @@ public final class RangeMends {
         MendCall<?> call = taskContext.stages().mendCallOf(partition);
         MendCall.Place place = new MendCall.Place(
                 taskContext.stages().clock().nowMillis(),
-                marks.committedWatermarkOf(key.hash()),
+                marks.watermarkOf(key.hash(), false),
                 checkpoints.answer(Optional.empty(), key.hash(), false).offset(),
                 undeclared);
         // It pins again what it still needs, before anything can be evicted.
