@@ -4,7 +4,12 @@
 
 Before the common turn, a test of 70efaf292 on real processes showed this with no partition behind (FT1): new code lost 44 results, and the way back wrote 40 twice. That script now passes.
 
-It also shows in calm if the flow that looks up is the table of a `join`, since the common turn must leave that source running. In an outside test of 809701207 (FC2), each savepoint of such a job had 5 to 20 of these records. New code lost 20 results, and the way back wrote 10 twice. And if the leader changes during `savepoint take --stop`, after the first stage has stopped, the new one skips the common turn. A job with two inputs then saved 168 such records (FC5). No test has either shape yet.
+It can also show in calm if a lookup follows a `join`, and the input of that join's table leads to a lookup as well. The common turn waits for the join's events, so it must leave that input running. No test has this shape.
+
+Two more shapes were found in an outside test of 809701207, and are mended. `SavepointAtACommonTurnTest` has both.
+
+- **The flow that looks up is the table of a `join`** (FC2). Each savepoint had 5 to 20 of these records. New code lost 20 results, and the way back wrote 10 twice. The common turn left every table's source running, as a drain needs. A savepoint keeps a join's events in its state, so it now limits that source too, unless a lookup follows the join.
+- **The leader changes in `savepoint take --stop`** (FC5). The limit ended with the leader, so a second input ran on past the stopped one, and 168 such records were saved. The limit is now logged with the stop, before any stage stops, and binds every later owner. The test then showed that a new leader's first request can overtake its first assignment, which ends the attempt. So a savepoint goes without the common turn only after two failures in a row. With a partition far behind, it now begins two and a half timeouts late instead of one.
 
 A job that starts from the savepoint or from its export finishes them, with the rows of their own time. But the export's counts lack them. And new code that has moved an output between their sender and their stage would write it twice for them, or not at all. To avoid both, take the savepoint while no partition lags. An export has such records if it has the state `join.turns.records`.
 

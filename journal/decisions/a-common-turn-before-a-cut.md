@@ -8,7 +8,7 @@
 | Let them all go on | Nothing is lost, but a key never goes back to an older table, so a slower partition's backlog gets later rows. In `HeldThroughAChangeTest` a trip got rate 6 in place of 1. It remains as the last step, and is all that happens below level 4. |
 | Let them go on without raising their keys' floors | Each lookup would be right, but a key would go back to an older table, and would take its records in another order than in calm. |
 | Wait until no partition lags, and then stop | The workers hear of a stop at different times, and the table may change in between. |
-| Log the limit with the stop | It would survive a move. But a savepoint of a running job logs nothing, and would need a second mechanism. |
+| Log the limit with the stop | It would survive a move. But a savepoint of a running job logs nothing, and would need a second mechanism. It was added later for `take --stop`, which cannot begin again once a stage has stopped ([HL2](../bugs/bug-HL2-a-savepoint-with-held-records.md)). |
 | **A limit that lapses like a pause, and a check of the checkpoints** | It was chosen. |
 
 **How it works.** The leader asks all workers for the highest turn that they have given. The sources then take no record, step or poll that is due later, but go on sending marks. So later stages release what they hold by the ordinary rule, in its order among their timers. When all have passed that turn, the cut is made as before. A drain is called off if a stopped source's checkpoint lies beyond the turn.

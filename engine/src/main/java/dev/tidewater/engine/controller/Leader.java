@@ -322,6 +322,7 @@ final class Leader implements RpcEndpoint.Handler {
                     Request.CheckEnd _,
                     Request.Cut _,
                     Request.ReachTurn _,
+                    Request.RenewLimit _,
                     Request.Resume _,
                     Request.Rewrite _,
                     Request.CopyParts _ -> RpcEndpoint.Handler.super.onRequest(request, reply);

@@ -153,8 +153,7 @@ public sealed interface Request {
      * and have passed a turn. They pass {@link Turn#NONE} at once.
      *
      * @param limited the stages that are to give no call a turn which is due later, until a {@link Resume} of this attempt
-     * @param timeoutMillis when the request lapses
-     * @param limitMillis when the limit does
+     * @param timeoutMillis when the request lapses. So does the limit, but for a {@link RenewLimit}
      */
     @Case(1300)
     record ReachTurn(
@@ -162,9 +161,12 @@ public sealed interface Request {
             @Field(2) List<Epoch> epochs,
             @Field(3) Turn turn,
             @Field(4) List<Integer> limited,
-            @Field(5) long timeoutMillis,
-            @Field(6) long limitMillis)
+            @Field(5) long timeoutMillis)
             implements Request {}
+
+    /** Leader to worker. The limit of a {@link ReachTurn} lasts for another timeout, unless it has ended. */
+    @Case(1460)
+    record RenewLimit(@Field(1) long attempt) implements Request {}
 
     /**
      * Leader to worker, in a job that is to end. Answered with {@link Response.AtEnd} if these epochs of one stage are all done.

@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.OutputMark;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 
 /**
@@ -14,15 +15,22 @@ import java.util.TreeSet;
  * @param isFinal whether the savepoint may have a manifest, so that another job may have taken over
  * @param outputs where each ended when the stop became final. It is logged so that every leader writes the same manifest
  * @param ahead later stages that a change of the graph has stopped before their turn. It needs {@link Feature#CLOSING_CUTS}
+ * @param limit keeps the sources that have yet to stop from passing those that have. It needs {@link Feature#COMMON_TURN}
  */
 public record Stop(
         @Field(1) SavepointId savepoint,
         @Field(2) int stages,
         @Field(3) boolean isFinal,
         @Field(170) List<OutputMark> outputs,
-        @Field(100) List<Integer> ahead) {
+        @Field(100) List<Integer> ahead,
+        @Field(1461) Optional<Limit> limit) {
+
+    /** These stages give no call a turn that is due later. */
+    public record Limit(
+            @Field(1) List<Integer> stages, @Field(2) long dueMillis) {}
+
     public Stop(SavepointId savepoint, int stages, boolean isFinal) {
-        this(savepoint, stages, isFinal, List.of(), List.of());
+        this(savepoint, stages, isFinal, List.of(), List.of(), Optional.empty());
     }
 
     public Stop withNextStage() {
@@ -37,7 +45,11 @@ public record Stop(
         while (later.remove(inTurn)) {
             inTurn++;
         }
-        return new Stop(savepoint, inTurn, false, List.of(), List.copyOf(later));
+        return new Stop(savepoint, inTurn, false, List.of(), List.copyOf(later), limit);
+    }
+
+    public Stop limitedBy(Optional<Limit> next) {
+        return new Stop(savepoint, stages, isFinal, outputs, ahead, next);
     }
 
     public boolean covers(int stage) {
@@ -45,13 +57,14 @@ public record Stop(
     }
 
     public Stop asFinal(List<OutputMark> marks) {
-        return new Stop(savepoint, stages, true, marks, ahead);
+        return new Stop(savepoint, stages, true, marks, ahead, limit);
     }
 
     /** Whether this is the same stop, and has come at least as far. */
     public boolean includes(Stop other) {
         return savepoint.equals(other.savepoint)
                 && stages >= other.stages
+                && limit.equals(other.limit)
                 && other.ahead.stream().allMatch(this::covers);
     }
 }

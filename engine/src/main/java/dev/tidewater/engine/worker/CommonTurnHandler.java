@@ -2,8 +2,10 @@ package dev.tidewater.engine.worker;
 
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.Stop;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.worker.broadcast.RangeTurns;
 import dev.tidewater.engine.worker.task.RangeProcessor;
@@ -32,6 +34,8 @@ final class CommonTurnHandler {
     /** The one whose limit is in force. */
     private Request.@Nullable ReachTurn limiting;
 
+    private long renewals;
+
     /** A request that comes late must not renew its limit. */
     private Optional<Long> endedAttempt = Optional.empty();
 
@@ -51,20 +55,25 @@ final class CommonTurnHandler {
         after(request.timeoutMillis(), () -> waiting = mine.equals(waiting) ? null : waiting);
         limiting = request;
         taskContext.stages().turnLimit().set(request.limited(), request.turn().dueMillis());
-        after(request.limitMillis(), () -> {
-            if (request.equals(limiting)) {
-                end(request.attempt());
-            }
-        });
+        lapseLater(request);
         taskContext.wake().run();
     }
 
-    /** A leader that has been replaced lifts nothing. */
-    void onLeader(Address controller) {
-        if (limiting != null && !leader.equals(Optional.of(controller))) {
+    Response renew(Request.RenewLimit request) {
+        if (limiting == null || limiting.attempt() != request.attempt()) {
+            return new Response.Declined("its limit ran out");
+        }
+        lapseLater(limiting);
+        return new Response.Ready();
+    }
+
+    void update(Message.Assignment assignment) {
+        taskContext.stages().turnLimit().onLogged(assignment.stop().flatMap(Stop::limit));
+        // A leader that has been replaced lifts nothing.
+        if (limiting != null && !leader.equals(Optional.of(assignment.controller()))) {
             end(limiting.attempt());
         }
-        leader = Optional.of(controller);
+        leader = Optional.of(assignment.controller());
     }
 
     void end(long attempt) {
@@ -101,6 +110,15 @@ final class CommonTurnHandler {
         asked.reply()
                 .accept(new Response.TurnReached(
                         turns.stream().map(RangeTurns::highest).reduce(Turn.NONE, Turn::raisedTo)));
+    }
+
+    private void lapseLater(Request.ReachTurn request) {
+        long renewal = ++renewals;
+        after(request.timeoutMillis(), () -> {
+            if (renewal == renewals) {
+                end(request.attempt());
+            }
+        });
     }
 
     private boolean isOvertaken(Request.ReachTurn request) {

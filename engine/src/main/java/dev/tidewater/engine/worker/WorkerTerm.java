@@ -384,6 +384,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             case Request.CheckEnd check -> new EndHandler(taskContext, ranges).serve(check, reply);
             case Request.Cut cut -> cuts.serve(cut, reply);
             case Request.ReachTurn reach -> commonTurn.serve(reach, reply);
+            case Request.RenewLimit renewal -> reply.accept(commonTurn.renew(renewal));
             case Request.Resume resume -> {
                 commonTurn.end(resume.attempt());
                 reply.accept(cuts.resume(resume));
@@ -480,7 +481,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             onGranted.run();
         }
         cuts.onLeader(assignment.controller());
-        commonTurn.onLeader(assignment.controller());
+        commonTurn.update(assignment);
         link.reportSoon();
         wake();
     }

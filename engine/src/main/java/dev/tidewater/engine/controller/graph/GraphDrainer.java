@@ -243,7 +243,7 @@ public final class GraphDrainer {
             } else if (hindranceTo(offer).isPresent()) {
                 rehearsing = false;
             } else {
-                CommonTurn turn = new CommonTurn(context, heartbeats, timeout());
+                CommonTurn turn = new CommonTurn(context, heartbeats, timeout(), CommonTurn.Purpose.DRAIN);
                 turn.reach(failure -> failure.ifPresentOrElse(this::putOff, () -> begin(offer, plan, turn)));
             }
         });

@@ -16,6 +16,7 @@ import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.Stop;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.TimeProblem;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
@@ -42,13 +43,25 @@ import java.util.stream.Stream;
  * takes nothing that sees a later price, while partition 1 reads on to 12:00:05. The record goes on in its turn, and the job can be cut.
  *
  * <p>The first round finds the highest turn that any range has given. The second ends when every range behind a {@code keyBy} has passed it.
- * Both are rehearsed without a limit, so a job that has a partition far behind is not held up. The limit is not logged, and a move loses it.
+ * Both are rehearsed without a limit, so a job that has a partition far behind is not held up. The limit lapses unless it is renewed, and a move loses it.
  */
 public final class CommonTurn {
+    /** What is to follow. */
+    public enum Purpose {
+        /** Joins may keep events in their state. */
+        SAVEPOINT,
+
+        /** Joins finish their events first. */
+        DRAIN
+    }
+
+    private static final int RENEWALS_PER_TIMEOUT = 4;
+
     private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
     private final Duration timeout;
+    private final Purpose purpose;
 
     /** Those that may hold records, and all that lead to them. */
     private final List<Integer> stages;
@@ -59,7 +72,8 @@ public final class CommonTurn {
     private Turn turn = Turn.NONE;
 
     /** @param timeout for one round, and for each step of the cut that follows */
-    public CommonTurn(LeaderContext context, HeartbeatTracker heartbeats, Duration timeout) {
+    public CommonTurn(LeaderContext context, HeartbeatTracker heartbeats, Duration timeout, Purpose purpose) {
+        this.purpose = purpose;
         this.context = context;
         this.state = context.state();
         this.heartbeats = heartbeats;
@@ -87,7 +101,10 @@ public final class CommonTurn {
         findAndPass(fail, () -> {
             limited = numbersOf(
                     stage -> !stage.isInternal() && leadsTo(stage, this::takesTurns) && !feedsAJoinsTable(stage));
-            findAndPass(fail, () -> then.accept(Optional.empty()));
+            findAndPass(fail, () -> {
+                renew(RENEWALS_PER_TIMEOUT * context.job().stages().size());
+                then.accept(Optional.empty());
+            });
         });
     }
 
@@ -95,6 +112,11 @@ public final class CommonTurn {
         limitedWorkers.forEach(
                 worker -> context.ask(worker, new Request.Resume(attempt), Response.Ready.class, _ -> {}));
         limitedWorkers.clear();
+    }
+
+    /** For the control log. It is empty unless the sources are being kept at a turn. */
+    Optional<Stop.Limit> limit() {
+        return limitedWorkers.isEmpty() ? Optional.empty() : Optional.of(new Stop.Limit(limited, turn.dueMillis()));
     }
 
     /** Whether a source has gone beyond the turn after all. */
@@ -105,6 +127,18 @@ public final class CommonTurn {
                         .map(turns -> turns.reached().highest())
                         .filter(given -> given.seesMoreThan(turn))
                         .isPresent();
+    }
+
+    /** The cut may take a timeout for each stage, but a leader that dies must stop the job for only one. */
+    private void renew(int timesLeft) {
+        if (limitedWorkers.isEmpty()) {
+            return;
+        }
+        limitedWorkers.forEach(
+                worker -> context.ask(worker, new Request.RenewLimit(attempt), Response.Ready.class, _ -> {}));
+        if (timesLeft > 0) {
+            context.ports().loop().schedule(timeout.dividedBy(RENEWALS_PER_TIMEOUT), () -> renew(timesLeft - 1));
+        }
     }
 
     private void findAndPass(Consumer<String> fail, Runnable next) {
@@ -135,7 +169,6 @@ public final class CommonTurn {
                     next.accept(all.stream().map(Response.TurnReached::highest).reduce(Turn.NONE, Turn::raisedTo));
             }
         });
-        long limitMillis = timeout.toMillis() * (context.job().stages().size() + 1);
         int part = 0;
         for (Map.Entry<Term, List<Epoch>> share : byOwner.entrySet()) {
             Address owner = state.member(share.getKey()).address();
@@ -144,7 +177,7 @@ public final class CommonTurn {
             }
             context.ask(
                     owner,
-                    new Request.ReachTurn(attempt, share.getValue(), last, limited, timeout.toMillis(), limitMillis),
+                    new Request.ReachTurn(attempt, share.getValue(), last, limited, timeout.toMillis()),
                     Response.TurnReached.class,
                     timeout,
                     answers.part(part++));
@@ -187,9 +220,10 @@ public final class CommonTurn {
                 .takesTurns();
     }
 
-    /** A join finishes its events only when its table has come past them, so that must work on. */
+    /** A join finishes its events only when its table has come past them, so that must work on if the cut waits for them. */
     private boolean feedsAJoinsTable(Stage<?, ?> source) {
         return context.job().stages().stream()
+                .filter(stage -> purpose == Purpose.DRAIN || leadsTo(stage, this::takesTurns))
                 .flatMap(stage -> Optional.ofNullable(stage.tableLookup()).stream())
                 .filter(lookup -> !lookup.sides().sharesKeyOrder())
                 .anyMatch(lookup ->

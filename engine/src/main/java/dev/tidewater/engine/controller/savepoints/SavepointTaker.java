@@ -56,6 +56,7 @@ public final class SavepointTaker {
     private final SavepointAudit audit;
     private @Nullable PartCopier copying;
     private Optional<CommonTurn> commonTurn = Optional.empty();
+    private boolean isSecondTryForATurn;
     private long cutBeganNanos;
     private int pauses;
     private long drained;
@@ -220,6 +221,7 @@ public final class SavepointTaker {
         cutBeganNanos = context.nanos();
         pauses = 0;
         drained = 0;
+        isSecondTryForATurn = false;
         tryToCut(saving.id());
     }
 
@@ -228,7 +230,8 @@ public final class SavepointTaker {
         if (state.stopAt(id).isPresent()) {
             Stop stop = state.stopAt(id).get();
             if (stop.stages() == 0) {
-                atCommonTurn(id, () -> tryToStop(stop));
+                // The limit of an earlier attempt would keep the sources from a later turn.
+                logLimit(id, Optional.empty(), () -> atCommonTurn(id, () -> beginToStop(id)));
             } else {
                 tryToStop(stop);
             }
@@ -239,18 +242,30 @@ public final class SavepointTaker {
             cut.run();
             return;
         }
-        Cut.rehearse(context, heartbeats, cutTimeout(), unlessFailed(id, _ -> {
-            pauses++;
-            atCommonTurn(id, cut);
-        }));
+        Cut.rehearse(
+                context,
+                heartbeats,
+                cutTimeout(),
+                unlessFailed(
+                        id,
+                        _ -> atCommonTurn(id, () -> {
+                            pauses++;
+                            cut.run();
+                        })));
     }
 
     /** A savepoint does not wait for a partition that is far behind. It then has the records that wait for that one in its state. */
     private void atCommonTurn(SavepointId id, Runnable cut) {
-        CommonTurn turn = new CommonTurn(context, heartbeats, cutTimeout());
+        CommonTurn turn = new CommonTurn(context, heartbeats, cutTimeout(), CommonTurn.Purpose.SAVEPOINT);
         turn.reach(failure -> {
             if (state.savingUnderWay(id).isEmpty()) {
                 turn.release();
+                return;
+            }
+            // The first failure may be that of a move, or of a change of leader.
+            isSecondTryForATurn = failure.isPresent() && !isSecondTryForATurn;
+            if (isSecondTryForATurn) {
+                retry(id, failure.orElseThrow());
                 return;
             }
             failure.ifPresent(
@@ -258,6 +273,24 @@ public final class SavepointTaker {
             commonTurn = Optional.of(turn);
             cut.run();
         });
+    }
+
+    /** The sources stop one by one, and neither a move nor a new leader may let one pass another meanwhile. */
+    private void beginToStop(SavepointId id) {
+        logLimit(
+                id,
+                commonTurn.flatMap(CommonTurn::limit),
+                () -> state.stopAt(id).ifPresent(this::tryToStop));
+    }
+
+    private void logLimit(SavepointId id, Optional<Stop.Limit> limit, Runnable then) {
+        Optional<Stop> outdated = state.stopAt(id).filter(stop -> !stop.limit().equals(limit));
+        if (outdated.isEmpty()) {
+            then.run();
+            return;
+        }
+        context.decisions().decide(new ControlEvent.StopChanged(outdated.get().limitedBy(limit)));
+        context.decisions().whenDurable(() -> state.savingUnderWay(id).ifPresent(_ -> then.run()));
     }
 
     /** Stopping a stage before it has drained would strand the records that are on their way to it. */

@@ -1,6 +1,8 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import dev.tidewater.engine.protocol.Stop;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The last turn that a term's ranges may give a call, while the leader brings the job to one turn. It binds stages that read one of the job's
@@ -11,6 +13,13 @@ public final class TurnLimit {
 
     private List<Integer> stages = List.of();
     private long dueMillis = NONE;
+
+    /** That of a job which is being stopped. It does not lapse. */
+    private Optional<Stop.Limit> logged = Optional.empty();
+
+    public void onLogged(Optional<Stop.Limit> limit) {
+        logged = limit;
+    }
 
     public void set(List<Integer> limited, long lastDueMillis) {
         stages = limited;
@@ -23,6 +32,9 @@ public final class TurnLimit {
 
     /** No turn that is due later may be given in a stage. It is {@link #NONE} if any may. */
     long of(int stage) {
+        if (logged.isPresent() && logged.get().stages().contains(stage)) {
+            return logged.get().dueMillis();
+        }
         return stages.isEmpty() || !stages.contains(stage) ? NONE : dueMillis;
     }
 }

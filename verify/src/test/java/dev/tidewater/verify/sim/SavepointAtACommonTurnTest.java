@@ -1,0 +1,171 @@
+package dev.tidewater.verify.sim;
+
+import static dev.tidewater.verify.sim.StagedChange.BILLS;
+import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
+import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.BroadcastTable;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.flow.Flow;
+import dev.tidewater.api.flow.KeyedFlow;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
+import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.verify.sim.cluster.Machine;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Trips and changes of their rate keep coming, so at any moment some trips wait for their turns. A savepoint must have none of them. */
+class SavepointAtACommonTurnTest {
+    private static final List<String> INPUTS = List.of("trips", "others");
+    private static final BroadcastTable<String, String> RATES =
+            new BroadcastTable<>("rates", Codecs.STRING, Codecs.STRING);
+    private static final long TIMEOUT_NANOS = Settings.DEFAULTS.failureTimeout().toNanos();
+
+    private StagedChange job;
+    private int trips;
+    private Predicate<Message> isLost = _ -> false;
+    private boolean hasLostOne;
+
+    @Test
+    void aLeaderThatDiesInTheCutStopsTheJobForOnlyOneTimeout() {
+        start(twoInputs());
+        saveUntil(false, SavepointAtACommonTurnTest::isPause);
+
+        job.cluster.controllers().forEach(Machine::kill);
+        job.world.timeline().runFor(TIMEOUT_NANOS);
+        int before = job.bills.size();
+        job.world.timeline().runFor(TIMEOUT_NANOS / 2);
+
+        assertThat(job.bills.size()).isGreaterThan(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aNewLeaderCompletesAStop(int stoppedStages) throws IOException {
+        start(twoInputs());
+        saveUntil(true, message -> isCutOfAStop(message, stoppedStages));
+
+        job.cluster.controllers().forEach(Machine::kill);
+        job.world.timeline().runFor(2 * TIMEOUT_NANOS);
+        job.cluster.controllers().forEach(job.cluster::boot);
+
+        assertThat(savedRangesThatHoldRecords()).isZero();
+    }
+
+    @Test
+    void soDoNewWorkers() throws IOException {
+        start(twoInputs());
+        saveUntil(true, message -> isCutOfAStop(message, 1));
+
+        job.cluster.workers().forEach(Machine::kill);
+        job.cluster.workers().forEach(job.cluster::boot);
+
+        assertThat(savedRangesThatHoldRecords()).isZero();
+    }
+
+    @Test
+    void aStopThatIsGivenUpLiftsItsLimit() {
+        start(twoInputs());
+        saveUntil(true, message -> isCutOfAStop(message, 1));
+        isLost = message -> isCutOfAStop(message, 1);
+
+        job.world.timeline().runFor(40 * TIMEOUT_NANOS);
+
+        assertThat(job.bills.size()).isGreaterThan(trips - 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theFaresMayBeTheTableOfAJoin(boolean stops) throws IOException {
+        Pipeline pipeline = new Pipeline();
+        Flow<String, String> fares =
+                priced(together(INPUTS.getFirst(), pipeline).reduce("last", (_, trip) -> trip));
+        pipeline.from(Job.reading(INPUTS.getLast(), Codecs.STRING, Codecs.STRING))
+                .byKey()
+                .join("asked", fares.byKey(Codecs.STRING).asTable(), (question, _) -> question)
+                .to(BILLS);
+        start(pipeline.job());
+
+        job.operator.client().save("", stops, _ -> {});
+
+        assertThat(savedRangesThatHoldRecords()).isZero();
+    }
+
+    private void start(Job code) {
+        job = new StagedChange(code, code);
+        job.cluster.pinFeatureLevel(4);
+        job.cluster.tap((_, ports) -> NetworkTap.around(ports, this::passes));
+        job.start(2);
+        sendFromNowOn();
+        job.world.timeline().runFor(10 * SECONDS);
+        assertThat(job.bills).isNotEmpty();
+    }
+
+    private void sendFromNowOn() {
+        job.send(RATES.topic(), "rate", "" + trips);
+        INPUTS.forEach(topic -> job.send(topic, "key" + trips % 7, "trip" + trips++));
+        job.world.timeline().after(50 * MILLIS, this::sendFromNowOn);
+    }
+
+    /** That message is lost. */
+    private void saveUntil(boolean stops, Predicate<Message> awaited) {
+        isLost = awaited;
+        job.operator.client().save("", stops, _ -> {});
+        assertThat(job.world.timeline().runUntil(() -> hasLostOne, 60 * SECONDS))
+                .isTrue();
+        isLost = _ -> false;
+    }
+
+    private boolean passes(Message message) {
+        boolean loses = isLost.test(message);
+        hasLostOne |= loses;
+        return !loses;
+    }
+
+    private static boolean isPause(Message message) {
+        return message instanceof Message.Call call && call.request() instanceof Request.Cut cut && cut.pause();
+    }
+
+    private static boolean isCutOfAStop(Message message, int stoppedStages) {
+        return message instanceof Message.Call call
+                && call.request() instanceof Request.Cut cut
+                && cut.stop().filter(stop -> stop.stages() == stoppedStages).isPresent();
+    }
+
+    private long savedRangesThatHoldRecords() throws IOException {
+        job.world.timeline().runFor(40 * SECONDS);
+        return new Catalog(job.cluster.store().connect("operator"))
+                .list().getFirst().manifest().orElseThrow().parts().stream()
+                        .flatMap(part -> part.broadcastPast().stream())
+                        .filter(BroadcastPast::mayHoldRecords)
+                        .count();
+    }
+
+    private static Job twoInputs() {
+        Pipeline pipeline = new Pipeline();
+        priced(together(INPUTS.getFirst(), pipeline)
+                        .connect(together(INPUTS.getLast(), pipeline))
+                        .process("met", (_, _, _, out) -> out.accept("trip")))
+                .to(BILLS);
+        return pipeline.job();
+    }
+
+    private static Flow<String, String> priced(Flow<String, String> trips) {
+        return trips.join(RATES, _ -> "rate", (trip, rate) -> trip + " " + rate.orElse("none"));
+    }
+
+    private static KeyedFlow<String, String> together(String topic, Pipeline pipeline) {
+        return pipeline.from(Job.reading(topic, Codecs.STRING, Codecs.STRING))
+                .keyBy(_ -> "all", Codecs.STRING, Codecs.STRING);
+    }
+}
