@@ -30,6 +30,9 @@ public enum Feature {
      */
     LOOKUP_CUTS(3),
 
+    /** A range records since when it has read each broadcast table. An older build would take a new table to be as old as the others. */
+    BACKFILL_BY_TABLE(4),
+
     /** The control log holds an operator's withdrawal of what a join is to go by. */
     WITHDRAWN_JOIN_ORDERS(3),
 

@@ -7,6 +7,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.InputPast;
@@ -49,6 +50,9 @@ final class ExportedRanges implements StartPositions {
 
     /** Of the stages whose state is laid out anew. */
     private final Map<String, List<StateNote>> movedNotes = new HashMap<>();
+
+    /** The exported ranges of the same stages, which know how far their lookups have come. */
+    private final Map<String, List<Checkpoint>> movedLookups = new HashMap<>();
 
     ExportedRulings rulings() {
         return rulings;
@@ -98,13 +102,30 @@ final class ExportedRanges implements StartPositions {
         } else if (isRekeyed && !wasRekeyed) {
             earlierReaders.put(KeyLayout.frontOf(name), name);
             add(into.stage(KeyLayout.frontOf(name)), line);
-            movedNotes.merge(name, notesOf(line), StateNote::union);
+            keepForMovedState(name, line);
         } else if (wasRekeyed && !stage.isInternal() && !line.text("topic").equals(stage.input())) {
             // Nothing is in flight in a savepoint, so the front's ranges say all but this.
-            movedNotes.merge(name, notesOf(line), StateNote::union);
+            keepForMovedState(name, line);
         } else {
             add(named, line);
         }
+    }
+
+    private void keepForMovedState(String stage, ExportLine line) {
+        movedNotes.merge(stage, notesOf(line), StateNote::union);
+        movedLookups
+                .computeIfAbsent(stage, _ -> new ArrayList<>())
+                .add(Checkpoint.empty(new Epoch(0), new Range(0, leadOf(line).slice()), 0)
+                        .withBroadcastPast(ExportedPast.readBroadcast(line)));
+    }
+
+    /** A stage whose state is laid out anew goes on with its lookups where it was. */
+    private Checkpoint withMovedLookups(StageLayout stage, Checkpoint part) {
+        return BroadcastPast.inherit(
+                        Slice.ALL, movedLookups.getOrDefault(stage.stage().name(), List.of()))
+                .map(moved -> part.broadcastPast().orElse(BroadcastPast.NONE).withLookupsOf(moved.withoutLeads()))
+                .map(past -> part.withBroadcastPast(Optional.of(past)))
+                .orElse(part);
     }
 
     private void add(StageLayout stage, ExportLine line) {
@@ -189,12 +210,12 @@ final class ExportedRanges implements StartPositions {
             // Behind an internal topic, the watermark is the lowest of all that send to it.
             long watermark = lowestWatermarks.getOrDefault(
                     KeyLayout.frontOf(stage.stage().name()), WatermarkRule.NONE);
-            return List.of(Checkpoint.empty(new Epoch(0), Range.whole(stage.idOf(partition)), 0)
-                    .advancedTo(0, watermark)
-                    .noting(notes));
+            Checkpoint empty = Checkpoint.empty(new Epoch(0), Range.whole(stage.idOf(partition)), 0);
+            return List.of(
+                    withMovedLookups(stage, empty.advancedTo(0, watermark).noting(notes)));
         }
         List<Checkpoint> own = parts.getOrDefault(stage.idOf(partition), List.of()).stream()
-                .map(part -> part.noting(notes))
+                .map(part -> withMovedLookups(stage, part.noting(notes)))
                 .sorted(Comparator.comparing(Checkpoint::range))
                 .toList();
         int covered = 0;

@@ -27,6 +27,9 @@ import dev.tidewater.api.spi.PaneSpans;
 import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.codecs.ProtobufCodec;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.Compatibility;
@@ -53,6 +56,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -719,6 +723,33 @@ class ImportedFieldsTest {
         assertThat(joined.inputs()).isEqualTo(plain.inputs());
         assertThat(joined.timeless()).isEqualTo(plain.timeless());
         assertThat(joined.skips()).map(Savepoint.Skip::stage).containsExactly("in");
+    }
+
+    /** A range with no such record would take its backlog for a backfill, and show it the latest rows. */
+    @Test
+    void theyKeepSinceWhenItsLookupsHaveReadTheirTables() throws IOException {
+        Job job = withJsonKeys();
+        BroadcastPast.Table rates = new BroadcastPast.Table(
+                "rates", TopicId.UNKNOWN, 2_000, List.of(), new BroadcastPast.Latest(0, List.of(), 0), 0, List.of(), 0);
+        BroadcastPast past = new BroadcastPast(1_000, 2_000, List.of(), 0, 0, 0, List.of(rates), 0, 0);
+        String broadcast =
+                "\"broadcast\":\"" + Base64.getEncoder().encodeToString(BroadcastPast.FORMAT.encode(past)) + "\",";
+        partitions = 1;
+        Savepoint plain = write(
+                job, range("in", 0, 0).replace("\"ahead\"", broadcast + "\"ahead\""), Set.of(), ExportFiles::positions);
+
+        Savepoint split = write(
+                KeyLayouts.OF_NEW_JOB.applyTo(job, List.of()),
+                export(plain, job).replace("\"writers\"", "\"key_layouts\":{\"in\":\"rekeyed\"},\"writers\""),
+                Set.of(),
+                ExportFiles::positions);
+        // Once the job has run, its front has recorded no table.
+        String undone =
+                export(split, job).replaceFirst(Pattern.quote(broadcast), "").replace("\"rekeyed\"", "\"checked\"");
+        Savepoint joined = write(job, undone, Set.of(), ExportFiles::positions);
+
+        assertThat(split.parts().getLast().broadcastPast()).contains(past);
+        assertThat(joined.parts()).map(Checkpoint::broadcastPast).containsExactly(Optional.of(past));
     }
 
     @Test

@@ -161,7 +161,7 @@ class GapsInTheTicksTest {
         List<Priced> wrong = eventsAfterARestoreWith(StagedLookups.pricing(
                 pipeline -> StagedLookups.events(pipeline).join(rules, _ -> "rule", (event, _) -> event)));
 
-        KnownBug.expectFailure("OP3", LATER, () -> assertNone(wrong));
+        assertNone(wrong);
     }
 
     private static List<Priced> eventsAfterARestoreWith(Job next) {

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /**
  * What a range's next owner needs in order to show each call the same broadcast tables as this one would. All times are times of day.
  *
- * @param sinceMillis when the range began to read these tables. Events from before then are a backfill
+ * @param sinceMillis when the range began to read the first of these tables. Events from before then are a backfill
  * @param reachedMillis none of its calls has had a later time, except in the leads
  * @param leads the parts of a joined range that had come further
  * @param backfillMillis the time of the latest change that a backfill has seen
@@ -66,6 +66,7 @@ public record BroadcastPast(
      * @param prefixes the table as it was at that time, by partition
      * @param aheadMillis by how much the timestamps of its changes have lately been ahead, or 0
      * @param ends the latest table that the range's workers had at a few times, oldest first. Unlike the prefixes, they advance in an idle range behind a {@code keyBy}
+     * @param sinceMillis when it was added, filled again or mended beside other tables, or 0. Earlier events are a backfill for it alone
      */
     public record Table(
             @Field(1) String topic,
@@ -74,9 +75,14 @@ public record BroadcastPast(
             @Field(4) List<Prefix> prefixes,
             @Field(5) Latest latest,
             @Field(value = 6, optional = true) long aheadMillis,
-            @Field(440) List<End> ends) {
+            @Field(440) List<End> ends,
+            @Field(value = 1462, optional = true) long sinceMillis) {
         public Table aheadBy(long millis) {
-            return new Table(topic, topicId, atMillis, prefixes, latest, millis, ends);
+            return new Table(topic, topicId, atMillis, prefixes, latest, millis, ends, sinceMillis);
+        }
+
+        public Table since(long millis) {
+            return new Table(topic, topicId, atMillis, prefixes, latest, aheadMillis, ends, millis);
         }
     }
 
@@ -166,6 +172,27 @@ public record BroadcastPast(
     /** False if it has only turns, since the range has yet to find its tables. */
     public boolean hasBegun() {
         return turns.isEmpty() || !with(Optional.empty(), Optional.empty()).equals(NONE);
+    }
+
+    /** When the range began to read the last of its tables. */
+    public long lastSinceMillis() {
+        return tables.stream().mapToLong(Table::sinceMillis).reduce(sinceMillis, Math::max);
+    }
+
+    /** For a range that takes over the lookups of another stage, and keeps what it knows of its own input. */
+    public BroadcastPast withLookupsOf(BroadcastPast other) {
+        return new BroadcastPast(
+                other.sinceMillis,
+                other.reachedMillis,
+                other.leads,
+                other.backfillMillis,
+                sentAfterMillis,
+                earlyMillis,
+                other.tables,
+                skewMillis,
+                leastEarlyMillis,
+                other.seen,
+                turns.or(other::turns));
     }
 
     public boolean mayHoldRecords() {

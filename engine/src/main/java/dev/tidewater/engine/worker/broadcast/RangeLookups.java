@@ -88,6 +88,7 @@ public final class RangeLookups {
         this.tables = new RecordedTables(
                 copies.readBy(stage),
                 shared.clock,
+                () -> shared.joins.has(Feature.BACKFILL_BY_TABLE),
                 start.broadcastPast().filter(BroadcastPast::hasBegun),
                 createdMillis);
         this.stamps = new StampRule(stage, stageNumber, tables, joins, shared.clock, progress, lastPast);
@@ -164,7 +165,7 @@ public final class RangeLookups {
                     BroadcastTable<K, V> table, Consumer<RuntimeException> onRefusal) {
                 LookupTime time = stamps.timeOf(stamps.sourceOf(records, index));
                 TableView view = goesByCuts()
-                        ? cutOf(turns.ofRecord(partition, records, index), time, tables.cutAt(tables.sinceMillis()))
+                        ? cutOf(turns.ofRecord(partition, records, index), time, tables.firstCut())
                         : new TableView.ByStamps(time.onClockAheadBy(tables.aheadMillis()));
                 return rows(table, view, onRefusal);
             }
@@ -227,7 +228,7 @@ public final class RangeLookups {
                 table.topic(), stage.name(), joins.has(Feature.WITHDRAWN_JOIN_ORDERS), onRefusal);
         return switch (view) {
             case TableView.ByStamps(LookupTime time) ->
-                isBackfillOrPrompt(time) ? rows.latest(onRefusal) : rows.asOf(time, tables.of(copy), asker);
+                isBackfillOrPrompt(time, copy) ? rows.latest(onRefusal) : rows.asOf(time, tables.of(copy), asker);
             case TableView.ByCut(TableCut cut, TableCut stamped, LookupTime time) ->
                 copy.partOf(cut)
                         .map(ends -> rows.at(ends, copy.partOf(stamped), time, tables.of(copy), asker))
@@ -259,7 +260,9 @@ public final class RangeLookups {
                 TableCut whole = cut;
                 long millis = 0;
                 for (TableCopy<?, ?> copy : tables.copies()) {
-                    millis = Math.max(millis, copy.latestChangeMillisIn(cut));
+                    if (!tables.isBeforeTheStartOf(copy, time)) {
+                        millis = Math.max(millis, copy.latestChangeMillisIn(cut));
+                    }
                     whole = copy.isShown() && copy.partOf(cut).isEmpty()
                             ? copy.latestCut().orElse(whole)
                             : whole;
@@ -276,8 +279,8 @@ public final class RangeLookups {
         return givesTurns() && joins.orderOf(stageNumber).isEmpty() && stamps.isReady();
     }
 
-    private boolean isBackfillOrPrompt(LookupTime time) {
-        return time.isLatest() || time.untilMillis() <= tables.sinceMillis();
+    private boolean isBackfillOrPrompt(LookupTime time, TableCopy<?, ?> copy) {
+        return time.isLatest() || time.untilMillis() <= tables.sinceMillis() || tables.isBeforeTheStartOf(copy, time);
     }
 
     private TableView cutOf(Turn turn, LookupTime byStamps, TableCut floor) {
@@ -295,7 +298,7 @@ public final class RangeLookups {
                     .orElse(TableCut.NONE);
             if (turn.upTo().isEmpty() && !most.tables().isEmpty()) {
                 cut = cut.orElse(most);
-            } else if (!isBackfillOrPrompt(time)) {
+            } else if (!isBackfillOrPrompt(time, copy)) {
                 TableCut guess = copy.cutAt(time.millis(), Optional.of(tables.of(copy)));
                 stamped = stamped.orElse(guess);
                 cut = cut.orElse(guess.earlierOf(most));

@@ -5,9 +5,13 @@ import dev.tidewater.engine.storage.checkpoint.BroadcastPast.Table;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.time.TimeOfDay;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** Since when one range has read its stage's broadcast tables, and the versions of them that it has come to. */
 final class RecordedTables {
@@ -16,6 +20,8 @@ final class RecordedTables {
 
     private final List<TableCopy<?, ?>> copies;
     private final TimeOfDay clock;
+    private final BooleanSupplier isByTable;
+    private final Set<TableCopy<?, ?>> begun = new LinkedHashSet<>();
     private boolean areChecked;
     private boolean hasBegun;
     private long createdMillis;
@@ -25,9 +31,17 @@ final class RecordedTables {
     /** In the order of the copies. */
     private List<Table> tables;
 
-    /** @param createdMillis when the job was created, if the range has read nothing since; otherwise 0 */
+    /**
+     * @param isByTable whether the job's feature level lets each table begin at a time of its own
+     * @param createdMillis when the job was created, if the range has read nothing since; otherwise 0
+     */
     RecordedTables(
-            List<TableCopy<?, ?>> copies, TimeOfDay clock, Optional<BroadcastPast> inherited, long createdMillis) {
+            List<TableCopy<?, ?>> copies,
+            TimeOfDay clock,
+            BooleanSupplier isByTable,
+            Optional<BroadcastPast> inherited,
+            long createdMillis) {
+        this.isByTable = isByTable;
         this.createdMillis = inherited.isEmpty() ? createdMillis : 0;
         List<Table> known = inherited.map(BroadcastPast::tables).orElse(List.of());
         this.copies = copies;
@@ -42,7 +56,7 @@ final class RecordedTables {
 
     /**
      * Returns whether all the tables can be looked at. If one is new to the range, or has been filled again or mended, the events so far
-     * have waited for it, and become a backfill.
+     * have waited for it, and become a backfill for it. Below feature level 4 they become one for all.
      */
     boolean refresh() {
         // Until then, a new record would take the place of the one that shows what is wrong with a copy.
@@ -51,15 +65,47 @@ final class RecordedTables {
         if (!areChecked) {
             return false;
         }
+        boolean isMended = false;
         for (int i = 0; i < copies.size(); i++) {
             if (!copies.get(i).isShown()) {
                 return false;
             }
             hasBegun = hasBegun && copies.get(i).continues(tables.get(i));
-            sinceMillis = Math.max(sinceMillis, copies.get(i).mendedMillis());
+            isMended |= hasBegun && copies.get(i).mendedMillis() > sinceMillisOf(tables.get(i));
         }
+        if (hasBegun && !isMended) {
+            return true;
+        }
+        if (isByTable.getAsBoolean()
+                && copies.stream().anyMatch(copy -> continued(copy).isPresent())) {
+            tables = copies.stream().map(this::beginIfNew).toList();
+            sinceMillis = tables.stream().mapToLong(this::sinceMillisOf).min().orElseThrow();
+        } else {
+            beginAll();
+        }
+        hasBegun = true;
+        return true;
+    }
+
+    private Optional<Table> continued(TableCopy<?, ?> copy) {
+        return tables.stream().filter(copy::hasTopicOf).filter(copy::continues).findFirst();
+    }
+
+    private Table beginIfNew(TableCopy<?, ?> copy) {
+        Optional<Table> known = continued(copy);
+        if (known.isPresent() && copy.mendedMillis() <= sinceMillisOf(known.get())) {
+            return known.get();
+        }
+        begun.add(copy);
+        long nowMillis = clock.nowMillis();
+        return known.map(table -> table.since(copy.mendedMillis()))
+                .orElseGet(() -> copy.recordAt(nowMillis, true).since(Math.max(nowMillis, copy.mendedMillis())));
+    }
+
+    private void beginAll() {
+        begun.addAll(copies);
+        sinceMillis = copies.stream().mapToLong(TableCopy::mendedMillis).reduce(sinceMillis, Math::max);
         if (!hasBegun) {
-            hasBegun = true;
             boolean isPresent = createdMillis <= Math.max(0, sinceMillis);
             sinceMillis = isPresent ? clock.nowMillis() : Math.min(createdMillis, clock.nowMillis());
             createdMillis = 0;
@@ -67,7 +113,39 @@ final class RecordedTables {
                     .map(copy -> copy.recordAt(sinceMillis, isPresent))
                     .toList();
         }
-        return true;
+    }
+
+    /** Each table as it was when the range began to read it. No call sees less. */
+    TableCut firstCut() {
+        return firstCutOf(copies);
+    }
+
+    /** The same for only the tables that have been added, filled again or mended since it was last asked. */
+    TableCut takeNewFirstCuts() {
+        if (begun.isEmpty()) {
+            return TableCut.NONE;
+        }
+        TableCut cut = firstCutOf(begun);
+        begun.clear();
+        return cut;
+    }
+
+    private TableCut firstCutOf(Collection<TableCopy<?, ?>> some) {
+        TableCut cut = TableCut.NONE;
+        for (TableCopy<?, ?> copy : some) {
+            cut = cut.orElse(copy.cutAt(sinceMillisOf(of(copy)), Optional.of(of(copy))));
+        }
+        return cut;
+    }
+
+    /** Whether a call is a backfill for a table that began after the others, though perhaps not for those. */
+    boolean isBeforeTheStartOf(TableCopy<?, ?> copy, LookupTime time) {
+        long startMillis = of(copy).sinceMillis();
+        return startMillis > sinceMillis && time.untilMillis() <= startMillis;
+    }
+
+    private long sinceMillisOf(Table table) {
+        return Math.max(sinceMillis, table.sinceMillis());
     }
 
     List<TableCopy<?, ?>> copies() {
@@ -83,6 +161,7 @@ final class RecordedTables {
         return cut;
     }
 
+    /** When it began to read the first of its tables. */
     long sinceMillis() {
         return sinceMillis;
     }

@@ -18,14 +18,11 @@ final class SeenCuts {
     /** Whether calls have gone by timestamps, so that only the {@link StampRule} knows what they saw. */
     private boolean isOutdated;
 
-    private long sinceMillis;
-
     SeenCuts(RecordedTables tables, StampRule stamps, TrackFloors floors, BroadcastPast past) {
         this.tables = tables;
         this.stamps = stamps;
         this.floors = floors;
         this.isOutdated = past.seen().isEmpty();
-        this.sinceMillis = past.sinceMillis();
     }
 
     TableCut of(int hash, Track track) {
@@ -51,10 +48,10 @@ final class SeenCuts {
             isOutdated = false;
             stamps.passFloorsTo(floors, millis -> floorOf(tables.cutAt(millis)));
         }
-        if (sinceMillis != tables.sinceMillis()) {
+        TableCut begun = tables.takeNewFirstCuts();
+        if (!begun.tables().isEmpty()) {
             // A table has been added, filled again or mended. The events that have waited for that see it done.
-            sinceMillis = tables.sinceMillis();
-            Turn done = floorOf(tables.cutAt(sinceMillis));
+            Turn done = floorOf(begun);
             floors.raiseAll(done);
             floors.raiseJoined(done);
         }

@@ -120,7 +120,7 @@ final class TableHistory<K, V> {
                 .map(each ->
                         each.prefixAt(isPresent ? each.latest() : each.cutAt(millis, Reading.EARLIEST, NOTHING, false)))
                 .toList();
-        return new BroadcastPast.Table(topic, id, millis, prefixes, RevivedRows.toRecord(index), 0, List.of(end()));
+        return new BroadcastPast.Table(topic, id, millis, prefixes, RevivedRows.toRecord(index), 0, List.of(end()), 0);
     }
 
     /**
@@ -138,7 +138,8 @@ final class TableHistory<K, V> {
                 later.orElse(recorded.prefixes()),
                 RevivedRows.toRecord(index),
                 0,
-                endsAfter(recorded.ends(), keepsLastEnd));
+                endsAfter(recorded.ends(), keepsLastEnd),
+                recorded.sinceMillis());
     }
 
     private List<End> endsAfter(List<End> recorded, boolean keepsLast) {

@@ -25,7 +25,7 @@ final class BroadcastRecorder {
     boolean tick(Checkpoint sealed, long nowNanos) {
         isDue = present()
                 .filter(past -> sealed.broadcastPast()
-                        .filter(before -> before.sinceMillis() == past.sinceMillis())
+                        .filter(before -> before.lastSinceMillis() == past.lastSinceMillis())
                         .filter(before ->
                                 nowNanos < restsUntilNanos || before.tables().equals(past.tables()))
                         .isEmpty())
