@@ -1,6 +1,6 @@
 # CM4. A rescale while an output had too few replicas got the old owners fenced
 
-**Open** in part. Rank 4, broken promise. It costs a failover, and no result. The old owners are still fenced if the follower dies without warning, and so leaves a batch unreplicated.
+**Fixed.** Rank 4, broken promise. It cost a failover, and no result.
 
 ## How it showed
 Found in an outside test of d85756c7. An output needed both its replicas, and one broker stopped. When the job grew, both old workers were fenced, and the controller then met the same `NOT_ENOUGH_REPLICAS`.
@@ -13,10 +13,10 @@ A leader's answer that its followers are too few or too slow is a fault of its o
 
 **Cost.** None.
 
-## What is left
-[The release checks of 0.3](../runs/release-checks-of-0.3.md) killed that broker instead of stopping it. Both old owners were fenced in two of two runs, and also on 9d552cb60. By reading, the worker's search for its last batch waits for replication, and `ProducerSearch.awaitReplication` then answers `UNAVAILABLE`. `PartitionPublisher.searchFrom` takes that for trouble of its own. It should probably answer `UNREPLICATED`, and so should the simulator. That has not been tried.
+## A follower that dies
+[The release checks of 0.3](../runs/release-checks-of-0.3.md) killed that broker instead of stopping it. Both old owners were fenced in two of two runs, and also on 9d552cb60. By reading, the worker's search for its last batch waits for replication, and `ProducerSearch.awaitReplication` then answers `UNAVAILABLE`. `PartitionPublisher.searchFrom` takes that for trouble of its own. It now answers `UNREPLICATED`, and so does the simulator.
 
 ## Test
-`StalledPartitionTest.norForOneWhoseFollowerHasDied` is expected to fail.
+`StalledPartitionTest.norForOneWhoseFollowerHasDied` has the follower that dies.
 
 `StalledPartitionTest.nobodyIsFencedForAPartitionThatHasTooFewReplicas`, with a planted bug. The simulator has that fault now.

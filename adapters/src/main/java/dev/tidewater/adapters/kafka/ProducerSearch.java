@@ -117,7 +117,8 @@ final class ProducerSearch {
         if (replicated >= written) {
             then.accept(Result.ok(trace));
         } else if (timers.nowMillis() > deadlineMillis) {
-            then.accept(Answers.unavailable(partition + " has not replicated its last records yet"));
+            then.accept(
+                    Result.failed(Result.Fault.UNREPLICATED, partition + " has not replicated its last records yet"));
         } else {
             timers.after(
                     REPLICATION_POLL_MILLIS,

@@ -115,7 +115,8 @@ final class Routes {
     /** Wraps a callback so that a failure which may come of a stale route makes us ask again. */
     <T> Consumer<Result<T>> watching(Consumer<Result<T>> then) {
         return result -> {
-            doubted |= result instanceof Result.Failed<T> failed && failed.fault() == Result.Fault.UNAVAILABLE;
+            doubted |= result instanceof Result.Failed<T> failed
+                    && (failed.fault() == Result.Fault.UNAVAILABLE || failed.fault() == Result.Fault.UNREPLICATED);
             then.accept(result);
         };
     }

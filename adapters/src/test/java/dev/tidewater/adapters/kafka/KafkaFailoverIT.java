@@ -151,6 +151,7 @@ class KafkaFailoverIT {
                     producerId,
                     Position.BEGINNING,
                     repeating(
+                            EnumSet.of(Result.Fault.UNAVAILABLE, Result.Fault.UNREPLICATED),
                             this::question,
                             last -> check(
                                     last.lastSequence().orElse(-1) >= known - 1,

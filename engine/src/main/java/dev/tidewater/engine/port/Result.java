@@ -21,7 +21,7 @@ public sealed interface Result<T> {
         UNAVAILABLE,
         /** Only from {@link Log#publish}: trying again may help, and this batch was not written and never will be. */
         NOT_SENT,
-        /** Only from {@link Log#publish}: the leader has answered that its followers are too few or too slow. The batch may still take effect. */
+        /** From {@link Log#publish} and a search for a producer: the leader answers, but its followers are too few or too slow. The batch may still take effect. */
         UNREPLICATED,
         /** The offset is before the log's start. */
         TRIMMED,

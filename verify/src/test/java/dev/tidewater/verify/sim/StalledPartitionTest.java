@@ -4,7 +4,6 @@ import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.controller.autoscale.Schedule;
 import dev.tidewater.engine.port.CoverageMark;
@@ -207,7 +206,7 @@ class StalledPartitionTest extends StagedStall {
         resume.run();
 
         assertEveryCountOnceAndInOrder();
-        KnownBug.expectFailure("CM4", "0L", () -> assertThat(fences).isZero());
+        assertThat(fences).isZero();
     }
 
     @Test

@@ -94,7 +94,7 @@ public final class LoadPolicy {
     private Condition condition = Condition.BLIND;
     private int size = -1;
 
-    /** How many of that size have come. One that has failed since still counts. */
+    /** How many of that size have come. One that has failed since still counts, so a new leader must assume that all had. */
     private int arrived;
 
     private long resizedNanos;
@@ -245,6 +245,7 @@ public final class LoadPolicy {
         beforeGrowth = present > size && size > 0 && isFull()
                 ? new Before(size, median(loadsOfLast(windowNanos), Workload::busy))
                 : new Before(0, 0);
+        arrived = size < 0 ? present : arrived;
         shrankLast = present < size;
         size = present;
         resizedNanos = nowNanos;

@@ -130,6 +130,13 @@ class LoadPolicyTest {
     }
 
     @Test
+    void aNewLeaderStillWantsTheWorkersOfABlockedJobThatFailedBeforeItsTime() {
+        machines = 3;
+
+        assertThat(run(600, _ -> new Workload(0, 0, 0, 0, 0, Condition.BEHIND))).isEqualTo(10);
+    }
+
+    @Test
     void afterAnOutageTheCalmBeginsWhenSendersHaveHadTimeToComeBack() {
         run(1800, _ -> new Workload(0, 0, 0, 0, 0, Condition.BLIND));
 

@@ -543,10 +543,14 @@ public final class SimLog implements Log {
     @Override
     public void traceProducer(
             Partition partition, long producerId, Position floor, Consumer<Result<ProducerTrace>> then) {
-        callConfirmed(
-                partition,
-                then,
-                (leader, answer) -> leader.trace(producerId, floor, kafka.idOf(partition.topic()), answer));
+        callConfirmed(partition, then, (leader, answer) -> {
+            if (kafka.stalls().isShortOfReplicas(partition) && leader.awaitsReplicationFor(producerId)) {
+                answer.accept(Result.failed(
+                        Result.Fault.UNREPLICATED, partition + " has not replicated its last records yet"));
+            } else {
+                leader.trace(producerId, floor, kafka.idOf(partition.topic()), answer);
+            }
+        });
     }
 
     @Override

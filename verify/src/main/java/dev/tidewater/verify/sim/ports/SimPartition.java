@@ -569,6 +569,10 @@ public final class SimPartition {
         return Result.failed(Result.Fault.UNAVAILABLE, name + " gave nothing from tiered storage");
     }
 
+    boolean awaitsReplicationFor(long producerId) {
+        return producers.batchesOf(producerId).stream().anyMatch(batch -> batch.end() > endOf(replicatedBatches));
+    }
+
     /** What it remembers may be unreplicated, so then the answer waits, and is lost with the tail. */
     void trace(long producerId, Position floor, TopicId topicId, Consumer<Result<ProducerTrace>> then) {
         Position end = end(topicId);
