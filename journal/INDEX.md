@@ -65,6 +65,7 @@
 - [What a first touch brings](decisions/first-touch.md)
 - [Flat keys: a small key's pages in one array](decisions/flat-keys.md)
 - [Floods from callers with no token](decisions/floods.md)
+- [A floor that is ahead stays its key's own](decisions/floors-that-are-ahead.md)
 - [Forgotten producers and wrong clocks](decisions/forgotten-producers.md)
 - [Fuzzing](decisions/fuzzing.md)
 - [Deleting what nobody needs](decisions/garbage.md)
@@ -298,6 +299,7 @@
 - [C7. A job kept the input topic of its first controller, and was healthy while it ignored the topic that its code named](bugs/bug-C7-first-controllers-input.md)
 - [C8. After `accept-store`, the savepoint that a job still read was shown as unused](bugs/bug-C8-lost-claim.md)
 - [C9. A job that was restored on other partitions could not start once its unused savepoint was deleted](bugs/bug-C9-early-deletion.md)
+- [CD5. One call with no cut took the cuts of other keys' late timers](bugs/bug-CD5-a-backfill-takes-the-cut-of-other-timers.md)
 - [CD6. A new broadcast table has no ticks until the controllers have the new code](bugs/bug-CD6-a-first-broadcast-table-before-the-controllers-have-it.md)
 - [CD8. An unanswered question made timers pass a readable backlog](bugs/bug-CD8-timers-pass-a-readable-backlog.md)
 - [CH1. A change that drops a join lost the events that it held](bugs/bug-CH1-dropped-join.md)
@@ -642,6 +644,7 @@
 - [OD6. Behind an idle partition, a backlog sees later broadcast rows](bugs/bug-OD6-an-idle-table-gives-a-backlog-later-rows.md)
 - [OD7. Early results gave the closed windows of a backlog later broadcast rows](bugs/bug-OD7-early-results-give-closed-windows-later-rows.md)
 - [OD8. One event that came before its broadcast row gives a whole backlog later rows](bugs/bug-OD8-one-missing-row-gives-all-keys-later-rows.md)
+- [OD8b. Thousands of keys that saw ahead give the rest of a backlog later rows](bugs/bug-OD8b-too-many-keys-ahead.md)
 - [OD9. After a growth, a sender that used the old number of partitions gave other keys later broadcast rows](bugs/bug-OD9-a-stale-sender-gives-other-keys-later-rows.md)
 - [OP1. An import lost the records that waited for their turns](bugs/bug-OP1-an-import-loses-held-records.md)
 - [OP2. A change of the graph lost or repeated the results of held records](bugs/bug-OP2-a-change-of-the-graph-loses-held-records.md)

@@ -10,16 +10,22 @@ import static dev.tidewater.verify.sim.StagedResults.TEXT;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Aggregate;
+import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.api.flow.WindowUpdate;
 import dev.tidewater.api.flow.Windows;
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.storage.checkpoint.TurnFloors;
 import dev.tidewater.verify.sim.StagedLookups.Priced;
 import java.time.Duration;
 import java.util.Iterator;
@@ -27,6 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +41,7 @@ import org.junit.jupiter.api.Test;
 class LaterPricesInABacklogTest {
     private static final String LATER = "results with a later price";
     private static final String BLOCKS = "blocks";
+    private static final String NEW = "new";
 
     private final AtomicBoolean isMended = new AtomicBoolean();
 
@@ -51,14 +59,84 @@ class LaterPricesInABacklogTest {
 
     @Test
     void anEventThatFindsItsRowLeavesOtherKeysTheirPrices() {
-        assertNone(pricedAfterANewcomer(true));
+        assertNone(pricedAfter(job -> job.write(ROWS, NEW, NEW), job -> job.write(INPUT, NEW, NEW), false));
     }
 
     @Test
     void soDoesOneThatCameBeforeItsRow() {
-        List<Priced> wrong = pricedAfterANewcomer(false);
+        assertNone(pricedAfterNewcomers(1, false));
+    }
 
-        KnownBug.expectFailure("OD8", LATER, () -> assertNone(wrong));
+    @Test
+    void soDoAThousandIfTheirWorkerDiesInTheBacklog() {
+        assertNone(pricedAfterNewcomers(1_000, true));
+    }
+
+    @Test
+    void soDoMoreThanARangeCanKeepAhead() {
+        List<Priced> wrong = pricedAfterNewcomers(TurnFloors.MAX_KEYS_AHEAD + 1, false);
+
+        KnownBug.expectFailure("OD8b", LATER, () -> assertNone(wrong));
+    }
+
+    @Test
+    void soDoesOneInAnInputThatIsNotPartitionedByKey() {
+        Pipeline pipeline = new Pipeline();
+        pricedStrictly(pipeline.from(Job.reading(INPUT, TEXT, TEXT).partitionedBy(Partitioner.NONE)));
+        StagedLookups job = new StagedLookups(pipeline.job());
+        job.start();
+        job.whileTheWorkersAreAway(() -> {
+            job.write(INPUT, NEW, NEW);
+            job.pass(1);
+            job.write(ROWS, NEW, NEW);
+            job.rounds(10);
+        });
+
+        assertNone(job.mispriced(13));
+    }
+
+    @Test
+    void aKeyThatWasShownTheLatestTableKeepsItThroughARestart() {
+        Pipeline pipeline = new Pipeline();
+        pricedStrictly(StagedLookups.events(pipeline).filter(this::isSound));
+        StagedLookups job = new StagedLookups(pipeline.job());
+        job.start();
+        job.whileTheWorkersAreAway(() -> {
+            job.write(INPUT, NEW, NEW);
+            job.pass(1);
+            job.write(ROWS, NEW, NEW);
+            job.write(INPUT, "key", BLOCKS);
+            job.rounds(5, () -> job.use(NEW));
+        });
+        job.whileTheWorkersAreAway(() -> isMended.set(true));
+
+        List<Priced> ofItsKey = job.priced(8).subList(3, 8);
+        assertThat(ofItsKey)
+                .extracting(Priced::priceMillis)
+                .containsOnly(ofItsKey.getLast().priceMillis());
+    }
+
+    @Test
+    void aBackfillLeavesTheLateTimersOfOtherKeysTheirPrices() {
+        StagedLookups job = new StagedLookups(StagedLookups.pricing(
+                pipeline -> pipeline.from(Job.reading(INPUT, TEXT, TEXT).eventTime(EventTime.ofRecords(Duration.ZERO)))
+                        .filter(this::isSound)
+                        .byKey()
+                        .process("reminders", new Reminding())));
+        long firstMillis = job.nowMillis() - 60_000;
+        for (int i = 0; i < 3; i++) {
+            job.write(job.only(INPUT), "0", "backfill", firstMillis + 1_000 * i);
+        }
+        job.setThePrice();
+        job.startOneWorker();
+        job.rounds(3, () -> job.use("0"));
+        job.whileAway(List.of(), () -> {
+            job.write(INPUT, "0", BLOCKS);
+            job.rounds(10, () -> job.write(job.only(INPUT), "" + job.nowMillis(), "late", firstMillis));
+            isMended.set(true);
+        });
+
+        assertNone(job.mispriced(16).stream().filter(it -> it.dueMillis() > 0).toList());
     }
 
     @Test
@@ -114,9 +192,7 @@ class LaterPricesInABacklogTest {
 
     @Test
     void alsoIfItWasMergedWithOneThatIsAhead() {
-        List<Priced> wrong = pricedAfterARestart(true);
-
-        KnownBug.expectFailure("RD1", LATER, () -> assertNone(wrong));
+        assertNone(pricedAfterARestart(true));
     }
 
     /** An event is joined once the next has moved the watermark, so its price may be that of a few rounds later. */
@@ -141,25 +217,39 @@ class LaterPricesInABacklogTest {
                 .toList();
     }
 
-    /** The function throws while an event's row is missing. Many more keys follow that event than a range keeps apart. */
-    private static List<Priced> pricedAfterANewcomer(boolean isItsRowFirst) {
-        Pipeline pipeline = new Pipeline();
-        StagedLookups.events(pipeline)
-                .join(
-                        PRICES,
-                        event -> event.equals("new") ? "new" : PRICE,
-                        (event, row) -> event + " " + row.orElseThrow())
-                .filter(result -> !result.startsWith("new"))
+    /** The function throws while an event's row is missing. */
+    private static void pricedStrictly(Flow<String, String> events) {
+        events.join(PRICES, event -> event.equals(NEW) ? NEW : PRICE, (event, row) -> event + " " + row.orElseThrow())
+                .filter(result -> !result.startsWith(NEW))
                 .to(RESULTS, _ -> "key");
+    }
+
+    private List<Priced> pricedAfterNewcomers(int count, boolean restarts) {
+        return pricedAfter(
+                job -> IntStream.range(0, count).forEach(i -> job.write(INPUT, NEW + i, NEW)),
+                job -> job.write(ROWS, NEW, NEW),
+                restarts);
+    }
+
+    /** A backlog begins with two writes that are a second apart. Many more keys follow than a range keeps apart. */
+    private List<Priced> pricedAfter(Consumer<StagedLookups> first, Consumer<StagedLookups> second, boolean restarts) {
+        Pipeline pipeline = new Pipeline();
+        pricedStrictly(StagedLookups.events(pipeline).filter(this::isSound));
         StagedLookups job = new StagedLookups(pipeline.job());
         job.start();
         Iterator<String> keys = StagedResults.keys(10_000).iterator();
         job.whileTheWorkersAreAway(() -> {
-            job.write(isItsRowFirst ? ROWS : INPUT, "new", "new");
+            first.accept(job);
             job.pass(1);
-            job.write(isItsRowFirst ? INPUT : ROWS, "new", "new");
+            second.accept(job);
+            if (restarts) {
+                job.write(INPUT, "key", BLOCKS);
+            }
             job.rounds(10, () -> IntStream.range(0, 1_000).forEach(_ -> job.use(keys.next())));
         });
+        if (restarts) {
+            job.whileTheWorkersAreAway(() -> isMended.set(true));
+        }
         return job.mispriced(10_003);
     }
 
@@ -245,6 +335,19 @@ class LaterPricesInABacklogTest {
             throw new IllegalStateException("the job has not been mended");
         }
         return !event.endsWith(BLOCKS);
+    }
+
+    /** Gives its key, which is a time, just after each event's own. */
+    private record Reminding() implements ProcessFunction<String, String, String> {
+        @Override
+        public void process(String key, String event, Context context, Consumer<String> out) {
+            context.timers().set(Timer.inEventTime(context.timestampMillis() + 1));
+        }
+
+        @Override
+        public void onTimer(String key, Timer timer, Context context, Consumer<String> out) {
+            out.accept(key);
+        }
     }
 
     private static String keyInHalf(int half) {

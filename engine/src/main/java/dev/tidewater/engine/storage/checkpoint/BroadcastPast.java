@@ -182,7 +182,7 @@ public record BroadcastPast(
     public BroadcastPast withoutLeads() {
         return with(
                 List.of(),
-                seen.map(floors -> new TurnFloors(floors.ofAll(), List.of())),
+                seen.map(TurnFloors::withOnlyKeysAhead),
                 turns.map(it -> it.withReached(it.reached.forAnyKey())));
     }
 

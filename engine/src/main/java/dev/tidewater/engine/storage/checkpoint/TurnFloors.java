@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 public record TurnFloors(@Field(1) Turn ofAll, @Field(2) List<Lead> leads) {
     public static final TurnFloors NONE = new TurnFloors(Turn.NONE, List.of());
 
+    /** How many keys of a range can be ahead of it. Each commit lists them until it has caught up. */
+    public static final int MAX_KEYS_AHEAD = 4096;
+
     /**
      * Calls of one range whose cuts rise together, though they may be far from those of its other calls.
      *
@@ -27,14 +30,18 @@ public record TurnFloors(@Field(1) Turn ofAll, @Field(2) List<Lead> leads) {
         public static final Track JOINED = new Track(1, 0);
     }
 
-    /** @param hashes if there are any, it is only for these keys of the slice. Checkpoints have no room for that */
+    /**
+     * @param hashes if there are any, it is only for these keys of the slice
+     * @param isAhead whether those have seen more than their range has come to. A checkpoint names no other keys
+     */
     public record Lead(
             @Field(1) Slice slice,
             @Field(2) Turn turn,
             @Field(3) Track track,
-            @Field(4) List<Integer> hashes) {
+            @Field(4) List<Integer> hashes,
+            @Field(value = 1400, optional = true) boolean isAhead) {
         public Lead(Slice slice, Turn turn, Track track) {
-            this(slice, turn, track, List.of());
+            this(slice, turn, track, List.of(), false);
         }
     }
 
@@ -67,6 +74,14 @@ public record TurnFloors(@Field(1) Turn ofAll, @Field(2) List<Lead> leads) {
     /** No key has come further. */
     public Turn highest() {
         return leads.stream().map(Lead::turn).reduce(ofAll, Turn::raisedTo);
+    }
+
+    /** For keys that have changed partitions, and whose hashes therefore still name them while slices do not. */
+    TurnFloors withOnlyKeysAhead() {
+        TurnFloors ahead =
+                new TurnFloors(ofAll, leads.stream().filter(Lead::isAhead).toList());
+        int keys = ahead.leads.stream().mapToInt(lead -> lead.hashes.size()).sum();
+        return keys <= MAX_KEYS_AHEAD ? ahead : ahead.forAnyKey();
     }
 
     /** For keys that have changed partitions. Any of them may have come as far as the furthest. */

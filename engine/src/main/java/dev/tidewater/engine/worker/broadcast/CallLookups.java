@@ -1,10 +1,13 @@
 package dev.tidewater.engine.worker.broadcast;
 
 import dev.tidewater.api.BroadcastTable;
+import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.spi.SourceMark;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
 import dev.tidewater.engine.time.Envelope;
@@ -22,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * it has taken effect.
  */
 public final class CallLookups {
+    /** Stands for the hash of a record with no key, which has no earlier lookups to keep up with. */
+    static final int NO_KEY = -1;
+
     private enum Role {
         /** It runs a record as it comes, or a timer. */
         IN_TURN,
@@ -63,6 +69,10 @@ public final class CallLookups {
     private @Nullable TableView shown;
 
     private int hash;
+
+    /** The same, unless the stage is not keyed. Its calls then share one hash, and this is that of the record's own key. */
+    private int hashOfFloor;
+
     private int partition;
     private long heldUntilMillis;
     private boolean hasPassedItsTimeOn;
@@ -169,7 +179,13 @@ public final class CallLookups {
                     : places.placeOf(records, index, watermark).watermark();
             track = range.trackOf(partition, records, index);
             turn = range.turns().notBeforeItsKey(keyHash, track, range.turns().ofRecord(partition, records, index));
+            begunTimer = null;
             begin(range, keyHash, range.stamps().sourceOf(records, index));
+            if (stage.partitioner() == Partitioner.NONE
+                    && !stage.broadcastTables().isEmpty()) {
+                int length = records.keyLengths()[index];
+                hashOfFloor = length < 0 ? NO_KEY : Keys.hash(records.data(), records.keyStarts()[index], length);
+            }
         }
     }
 
@@ -207,7 +223,7 @@ public final class CallLookups {
         }
         requireItsTurn();
         if (shown == null) {
-            shown = showsLatest ? range.latest() : range.viewOf(hash, track, turn, time);
+            shown = showsLatest ? range.latest() : range.viewOf(hashOfFloor, track, turn, time);
         }
         return range.rows(table, shown, onRefusal);
     }
@@ -271,18 +287,28 @@ public final class CallLookups {
             case JOINS, CHANGES_A_ROW -> {}
         }
         if (fixedForJoin != null) {
-            range.onHeldByJoin(hash, fixedForJoin);
+            range.onHeldByJoin(hash, fixedForJoin, cutInOrder(range));
         }
         if (shown != null) {
-            range.onSeen(hash, role == Role.JOINS ? Track.JOINED : track, turn, shown);
+            range.onSeen(hashOfFloor, role == Role.JOINS ? Track.JOINED : track, cutInOrder(range), shown, showsLatest);
         }
         if (shown != null || hasPassedItsTimeOn) {
             range.stamps().onTimeUsed(source);
         }
     }
 
+    private TableCut cutInOrder(RangeLookups ofRange) {
+        if (role == Role.JOINS) {
+            return turn.cut();
+        }
+        return role == Role.IN_TURN && begunTimer != null
+                ? ofRange.turns().cutInOrderOf(begunTimer)
+                : ofRange.turns().cutInOrderOf(turn);
+    }
+
     private void begin(RangeLookups ofRange, int keyHash, SourceTime ofCall) {
         hash = keyHash;
+        hashOfFloor = keyHash;
         source = ofCall;
         time = ofRange.stamps().timeOf(ofCall);
         shown = null;

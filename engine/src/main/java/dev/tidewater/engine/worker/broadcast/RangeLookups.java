@@ -202,10 +202,14 @@ public final class RangeLookups {
         return goesByCuts() && namesEveryTable(turn.cut());
     }
 
-    /** Says that a call has taken effect in which a join has held such an event. */
-    void onHeldByJoin(int hash, Turn fixed) {
+    /**
+     * Says that a call has taken effect in which a join has held such an event.
+     *
+     * @param inOrder as for {@link #onSeen}
+     */
+    void onHeldByJoin(int hash, Turn fixed, TableCut inOrder) {
         if (goesByCuts() && !tables.copies().isEmpty()) {
-            seen.raise(hash, Track.ANY, fixed.cut());
+            raiseFloor(hash, Track.ANY, fixed.cut(), inOrder, false);
         }
     }
 
@@ -248,8 +252,12 @@ public final class RangeLookups {
         };
     }
 
-    /** Says that a call has taken effect which looked at the tables. Both kinds of floor rise, since an operator may switch between them. */
-    void onSeen(int hash, Track track, Turn turn, TableView view) {
+    /**
+     * Says that a call has taken effect which looked at the tables. Both kinds of floor rise, since an operator may switch between them.
+     *
+     * @param inOrder the cut that the call would have had but for its key, a failure or a gap. What it saw beyond that binds only its key
+     */
+    void onSeen(int hash, Track track, TableCut inOrder, TableView view, boolean isRetry) {
         switch (view) {
             case TableView.ByStamps(LookupTime time) -> {
                 stamps.onSeen(hash, time);
@@ -264,11 +272,24 @@ public final class RangeLookups {
                             ? copy.latestCut().orElse(whole)
                             : whole;
                 }
-                if (!track.equals(Track.JOINED) || !turn.cut().includes(whole)) {
-                    seen.raise(hash, track, whole);
+                boolean isInOrder = inOrder.includes(whole);
+                if (isInOrder || !seen.of(hash, track).includes(whole)) {
+                    stamps.onSeen(hash, cut.tables().isEmpty() ? time : LookupTime.at(millis, false));
                 }
-                stamps.onSeen(hash, cut.tables().isEmpty() ? time : LookupTime.at(millis, false));
+                if (isInOrder && track.equals(Track.JOINED)) {
+                    seen.onJoined(whole);
+                } else {
+                    raiseFloor(hash, track, whole, inOrder, isRetry);
+                }
             }
+        }
+    }
+
+    private void raiseFloor(int hash, Track track, TableCut cut, TableCut inOrder, boolean isRetry) {
+        if (inOrder.includes(cut)) {
+            seen.raise(hash, track, cut);
+        } else if (hash != CallLookups.NO_KEY) {
+            seen.raiseAhead(hash, track, cut, isRetry);
         }
     }
 

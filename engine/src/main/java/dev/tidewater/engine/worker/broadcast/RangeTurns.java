@@ -21,6 +21,7 @@ import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.JoinInput;
 import dev.tidewater.engine.worker.join.SenderProgress;
 import dev.tidewater.engine.worker.join.WaitingRecords;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -61,8 +62,8 @@ public final class RangeTurns {
     /** No timer up to this was left when the last call was made. What is emitted for an earlier time is late, and needs no step. */
     private long passedWatermark = WatermarkRule.NONE;
 
-    /** The highest that a call with no cut, as in a backfill, has seen if it has set a timer. One that was due at once has no cut either. */
-    private long watermarkWithNoCut = WatermarkRule.NONE;
+    /** By hash, the watermark at which a call with no cut, as in a backfill, has set a timer that was due at once. That has no cut either. */
+    private final Map<Integer, Long> dueWithNoCut = new HashMap<>();
 
     private long progressMillis = WatermarkRule.NONE;
     private long markOfProgress = WatermarkRule.NONE;
@@ -190,6 +191,7 @@ public final class RangeTurns {
 
     /** @param firedThrough no timer up to this is left */
     public void tick(long firedThrough) {
+        dueWithNoCut.values().removeIf(watermark -> watermark <= firedThrough);
         steps.forget(delivered.values().stream().reduce(firedThrough, Math::min));
         if (sent != null) {
             sent.tick();
@@ -238,11 +240,27 @@ public final class RangeTurns {
         if (timer.domain() == Timer.Domain.PROCESSING_TIME) {
             return polled.ofTimer(floor);
         }
-        if (atMillis <= watermarkWithNoCut) {
+        if (!dueWithNoCut.isEmpty() && atMillis <= dueWithNoCut.getOrDefault(hash, WatermarkRule.NONE)) {
             return new Turn(floor.dueMillis(), TableCut.NONE);
         }
-        Turn step = steps.turnFor(atMillis).or(steps::first).orElse(Turn.NONE);
+        Turn step = stepOf(atMillis);
         return floor.raisedTo(step).onlyTablesOf(step.cut());
+    }
+
+    /** The cut that the whole range has come to when a timer fires. */
+    TableCut cutInOrderOf(Timer timer) {
+        return timer.domain() == Timer.Domain.PROCESSING_TIME
+                ? polled.lastTurn().cut()
+                : stepOf(SkippedTimer.originalOf(timer).atMillis()).cut();
+    }
+
+    /** The same for a record that has had its turn. One whose key was merged from a range that was ahead says nothing of the others. */
+    TableCut cutInOrderOf(Turn turn) {
+        return sent == null || sent.haveAllReached(turn) ? turn.cut() : TableCut.NONE;
+    }
+
+    private Turn stepOf(long millis) {
+        return steps.turnFor(millis).or(steps::first).orElse(Turn.NONE);
     }
 
     /** See {@link SentTurns#waitOf}. */
@@ -280,8 +298,10 @@ public final class RangeTurns {
         }
         long timerMillis = times.firstTimerMillis();
         boolean setsTimer = timerMillis != Long.MAX_VALUE;
-        if (setsTimer && turn.cut().tables().isEmpty()) {
-            watermarkWithNoCut = Math.max(watermarkWithNoCut, watermark.atMost());
+        if (setsTimer
+                && timerMillis <= watermark.atMost()
+                && turn.cut().tables().isEmpty()) {
+            dueWithNoCut.merge(hash, watermark.atMost(), Math::max);
         }
         if (sent != null && sent.haveAllReached(turn)) {
             reached.raiseAll(turn);

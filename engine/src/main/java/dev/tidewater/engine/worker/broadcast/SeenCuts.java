@@ -9,6 +9,9 @@ import java.util.Optional;
 
 /** The cuts that one range's keys have seen, so that none goes back to an older table. The tables must be ready to be looked at. */
 final class SeenCuts {
+    /** Every key of a backfill is ahead while the tables change, and every commit of the range would list them. */
+    private static final int ROOM_FOR_BACKFILLS = 256;
+
     private final RecordedTables tables;
     private final StampRule stamps;
 
@@ -35,6 +38,16 @@ final class SeenCuts {
 
     void raise(int hash, Track track, TableCut cut) {
         floors.raise(hash, track, floorOf(cut));
+    }
+
+    /** For a cut that the range's other calls have yet to come to. */
+    void raiseAhead(int hash, Track track, TableCut cut, boolean isRetry) {
+        floors.raiseAhead(hash, track, floorOf(cut), isRetry ? TurnFloors.MAX_KEYS_AHEAD : ROOM_FOR_BACKFILLS);
+    }
+
+    /** See {@link TrackFloors#onJoined}. */
+    void onJoined(TableCut cut) {
+        floors.onJoined(floorOf(cut));
     }
 
     void onCallByStamps() {

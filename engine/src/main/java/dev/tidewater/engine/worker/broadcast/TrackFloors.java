@@ -14,7 +14,7 @@ import java.util.function.Function;
 /**
  * The turn that each key of a range has come to, kept apart for each {@link Track}.
  *
- * <p>A range tells only its latest keys apart, and a checkpoint none. Every other key counts as having come as far as the furthest of its
+ * <p>A range tells only its latest keys apart, and a checkpoint only those that are ahead. Every other key counts as having come as far as the furthest of its
  * track. That costs nothing while the calls of a track come in the order of their cuts. But a range whose input has grown goes through a gap one
  * partition after the other, and a join releases its events key by key, so those have tracks of their own.
  */
@@ -36,7 +36,13 @@ final class TrackFloors {
             if (lead.hashes().isEmpty()) {
                 floors.raise(lead.slice(), lead.turn());
             }
-            lead.hashes().stream().filter(slice::contains).forEach(hash -> floors.raise(hash, lead.turn()));
+            for (int hash : lead.hashes()) {
+                if (slice.contains(hash) && lead.isAhead()) {
+                    floors.raiseAhead(hash, lead.turn(), TurnFloors.MAX_KEYS_AHEAD);
+                } else if (slice.contains(hash)) {
+                    floors.raise(hash, lead.turn());
+                }
+            }
         }
     }
 
@@ -79,6 +85,19 @@ final class TrackFloors {
         floorsOf(track).raise(hash, turn);
     }
 
+    /** See {@link KeyFloors#raiseAhead}. */
+    void raiseAhead(int hash, Track track, Turn turn, int room) {
+        floorsOf(track).raiseAhead(hash, turn, room);
+    }
+
+    /** Says that a join has released an event with a turn. Unless that was ahead itself, the join has caught up with the keys that are no further. */
+    void onJoined(Turn turn) {
+        KeyFloors<Turn> joined = others.get(Track.JOINED);
+        if (joined != null && joined.hasKeysAhead() && !turn.seesMoreThan(highest())) {
+            joined.catchUpTo(turn);
+        }
+    }
+
     void raiseAll(Turn turn) {
         any.raiseAll(turn);
     }
@@ -99,6 +118,8 @@ final class TrackFloors {
 
     /** @param inDetail whether to tell keys apart, which is for a range's next owner and not for a checkpoint */
     TurnFloors toStore(boolean inDetail) {
+        any.settle();
+        others.values().forEach(KeyFloors::settle);
         Turn ofAll = inDetail ? any.ofOthers() : any.highest();
         List<Lead> leads = new ArrayList<>();
         addLeads(Track.ANY, any, ofAll, inDetail, leads);
@@ -115,8 +136,9 @@ final class TrackFloors {
     private void addLeads(Track track, KeyFloors<Turn> floors, Turn ofAll, boolean inDetail, List<Lead> leads) {
         floors.leadsBeyond(ofAll).forEach(lead -> leads.add(new Lead(lead.slice(), lead.floor(), track)));
         if (inDetail) {
-            floors.hashesByFloor().forEach((turn, hashes) -> leads.add(new Lead(slice, turn, track, hashes)));
+            floors.hashesByFloor().forEach((turn, hashes) -> leads.add(new Lead(slice, turn, track, hashes, false)));
         }
+        floors.aheadByFloor().forEach((turn, hashes) -> leads.add(new Lead(slice, turn, track, hashes, true)));
     }
 
     private KeyFloors<Turn> floorsOf(Track track) {

@@ -443,8 +443,14 @@ public final class RangeTask implements Participant {
                 taskContext.services().fences().boundMillis(range()));
     }
 
-    /** Empty unless a handover says more than the closings do. */
+    /**
+     * Empty unless a handover says more than the closings do. A merge goes by those, which keep the floors of its parts apart by their slices. Floors
+     * of single keys would count as the whole range's.
+     */
     private Optional<BroadcastPast> detailedPastOf(List<Checkpoint> closings, Map<Epoch, Handed> handovers) {
+        if (closings.size() > 1 && closings.stream().allMatch(it -> it.range().partition() == range().partition())) {
+            return Optional.empty();
+        }
         List<Checkpoint> detailed = closings.stream()
                 .map(closing -> Optional.ofNullable(handovers.get(closing.epoch()))
                         .flatMap(Handed::detailedPast)
