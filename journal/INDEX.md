@@ -106,6 +106,7 @@
 - [Only evidence moves the input clock](decisions/only-evidence-moves-the-input-clock.md)
 - [Operations in the fault check, and Kafka 3.9](decisions/operations-in-chaos.md)
 - [Outputs whose records are gone](decisions/outputs-without-evidence.md)
+- [An overdue timer finds its place by the ticks](decisions/overdue-timers-go-by-the-ticks.md)
 - [Overlapping a range's flushes](decisions/overlapping-flushes.md)
 - [Our own Kafka client, on NetworkClient](decisions/own-kafka-client.md)
 - [Pacing](decisions/pacing.md)
@@ -766,9 +767,9 @@
 - [SV4. Copying back did not mend a savepoint that had lost its manifest and a shared file](bugs/bug-SV4-copy-back-without-a-manifest.md)
 - [SV5. A listing without a size ended a command with a NullPointerException](bugs/bug-SV5-listing-without-a-size.md)
 - [SX1. A scan cannot pass a key of 50 kB](bugs/bug-SX1-a-scan-cannot-pass-a-long-key.md)
-- [SX2. After a move in a backlog, later events cancel timers](bugs/bug-SX2-later-events-after-a-move.md)
+- [SX2. After a move in a backlog, later events cancelled timers](bugs/bug-SX2-later-events-after-a-move.md)
 - [SX2a. An event of a faster source can cancel a timer that was due before it](bugs/bug-SX2a-later-events-from-a-faster-source.md)
-- [SX3. In a long backlog, later events cancel timers](bugs/bug-SX3-later-events-in-a-long-backlog.md)
+- [SX3. In a long backlog, later events cancelled timers](bugs/bug-SX3-later-events-in-a-long-backlog.md)
 - [SX4. A growth stalls, and then blocks, if a broadcast table has a long history](bugs/bug-SX4-a-loading-worker-is-given-ranges.md)
 - [SX5. A walk over a map can take quadratic time, and count as hung](bugs/bug-SX5-a-walk-after-many-puts-is-quadratic.md)
 - [T1. A deposed controller left a savepoint's pause standing](bugs/bug-T1-abandoned-cut-stays-paused.md)

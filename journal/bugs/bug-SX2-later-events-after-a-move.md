@@ -1,15 +1,15 @@
-# SX2. After a move in a backlog, later events cancel timers
+# SX2. After a move in a backlog, later events cancelled timers
 
-**Open.** Wrong answer.
+**Fixed.** Wrong answer.
 
 ## How it showed
 Found in an outside test of 47b3386f1. A job that was 15 s behind grew to two workers, and missed 17 to 30 silences.
 
 ## Cause
-The steps of an input clock are only in memory. A new owner asks for the present end, so each overdue timer waits for the whole backlog.
+The steps of an input clock were only in memory. A new owner asked for the present end, so each overdue timer waited for the whole backlog.
 
-## What would mend it
-Take the past ends from the ticks. e726fbf4e does that and passes the test below. It is in the history but not in the tree, since nobody has tried it on real processes.
+## Fix
+A range takes the past ends from the ticks; see [the decision](../decisions/overdue-timers-go-by-the-ticks.md). That covers a first stage with one source. [SX2a](bug-SX2a-later-events-from-a-faster-source.md) is the rest.
 
 ## Test
-`TimersBeforeLaterEventsTest.afterARescaleInABacklog`, which is expected to fail.
+`TimersBeforeLaterEventsTest.afterARescaleInABacklog`, and the check of twins.

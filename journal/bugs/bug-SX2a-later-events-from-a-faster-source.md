@@ -12,7 +12,7 @@ A range has one input clock, which is the lowest of its sources. It does not hol
 - an input that has gained partitions;
 - a stage on the way to a broadcast lookup, whose timers also wait for a poll of the tables.
 
-Besides, nobody knows when a record arrived in a [gap](../../docs/guarantees.md#the-order-of-two-topics). The timer then waits for all of the gap's records, which is the side on which no saved event is passed.
+Besides, nobody knows when a record arrived in a [gap](../../docs/guarantees.md#the-order-of-two-topics). The timer then waits for all of the gap's records, which is the side on which no saved event is passed. It does the same if the ticks cannot be read for 12 s, or if the leading controller's clock was behind when it began to lead.
 
 ## What would mend it
 Each record would carry the time of its arrival, and wait in its key's state behind that key's overdue timer, as records wait for their turns. That needs a new format. Leaving the record in the queue instead would deadlock, since the marks that the timer awaits lie behind it.

@@ -1,15 +1,15 @@
-# SX3. In a long backlog, later events cancel timers
+# SX3. In a long backlog, later events cancelled timers
 
-**Open.** Wrong answer.
+**Fixed.** Wrong answer.
 
 ## How it showed
 Found in an outside test of 47b3386f1. A job that was 90 s behind missed 24 to 83 silences.
 
 ## Cause
-`SteppedTime` keeps 512 steps, and thins the oldest again and again.
+`SteppedTime` keeps 512 steps. When full it dropped every other one, and so thinned the oldest again and again.
 
-## What would mend it
-Take the past ends from the ticks. e726fbf4e does that and passes the test below. It is in the history but not in the tree, since nobody has tried it on real processes.
+## Fix
+The ticks give the steps that the range has forgotten, as for [SX2](bug-SX2-later-events-after-a-move.md). For where there are none, `SteppedTime` now drops steps where they are closest, so its holes grow only in proportion to the backlog.
 
 ## Test
-`TimersBeforeLaterEventsTest.inABacklogOfMinutes`, which is expected to fail.
+`TimersBeforeLaterEventsTest.inABacklogOfMinutes`, and `SteppedTimeTest.theOldestStepsAreThinnedNoMoreThanTheNewest`.

@@ -54,10 +54,12 @@ public record Topics(String prefix, String job) {
         return prefix + job + ".ticks";
     }
 
-    /** Whether the order of two of a job's inputs can decide a result, so that its controllers record it. */
+    /** Whether a result can depend on when a record arrived, beside another input or a timer, so that the job's controllers record that. */
     public static boolean hasTicks(Job definition) {
         return !definition.broadcastTables().isEmpty()
-                || definition.stages().stream().anyMatch(stage -> stage.tableLookup() != null);
+                || definition.stages().stream()
+                        .anyMatch(
+                                stage -> stage.tableLookup() != null || (stage.hasJobsTimers() && !stage.isInternal()));
     }
 
     /** What to say if something keeps the job from writing or reading its ticks. */

@@ -68,6 +68,8 @@ enum SimulatedJob {
     MENDED_TWINS(TwinsSimulation::withMends),
     /** Twins whose chain ends in a deduplication, an outer join or a ranking, or that also join or rank tables. */
     OPERATOR_TWINS(TwinsSimulation::withAnExtra),
+    /** Twins with timers in processing time. The disturbed one also meets an open transaction, and an outage of up to two minutes. */
+    TIMER_TWINS(TwinsSimulation::withDeadlines),
     /** A new job with an end, or the heir of a disturbed twin, does the rest of the script. It must have every answer when it ends. */
     ENDED_TWINS(TwinsSimulation::withAnEnd),
 

@@ -25,6 +25,7 @@ final class TwinsSimulation extends Simulation {
     private enum Twist {
         NONE,
         MENDS,
+        LONG_HOLDS,
         END
     }
 
@@ -50,6 +51,12 @@ final class TwinsSimulation extends Simulation {
     static TwinsSimulation withMends(long seed) {
         TwinsSimulation simulation = new TwinsSimulation(seed);
         simulation.twist = Twist.MENDS;
+        return simulation;
+    }
+
+    static TwinsSimulation withDeadlines(long seed) {
+        TwinsSimulation simulation = new TwinsSimulation(seed, Recipe.withAWatchdog(seed));
+        simulation.twist = Twist.LONG_HOLDS;
         return simulation;
     }
 
@@ -102,7 +109,12 @@ final class TwinsSimulation extends Simulation {
         Twin disturbed = new Twin(world, scenario, recipe, extra, script);
         Optional<IdleMends> mends = twist == Twist.MENDS ? Optional.of(new IdleMends(disturbed)) : Optional.empty();
         mends.ifPresent(IdleMends::start);
-        new Disturber(disturbed).run();
+        Disturber disturber = new Disturber(disturbed);
+        if (twist == Twist.LONG_HOLDS) {
+            disturber.runWithLongHolds();
+        } else {
+            disturber.run();
+        }
         disturbed.requireRightAnswers();
         mends.ifPresent(IdleMends::requireRightRecords);
         disturbed.requireRightScans();

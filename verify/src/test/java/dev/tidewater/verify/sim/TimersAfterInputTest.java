@@ -190,10 +190,11 @@ class TimersAfterInputTest extends StagedSilences {
         runSeconds(1);
         brokenTimer = "at once";
         send("ann", TIMER_AT_ONCE);
+        // Kafka has it before the timer is set, so that a timer which waited for the input would come second.
+        send("ann", ECHO);
         runSeconds(1);
         cluster.workers().forEach(Machine::kill);
         brokenTimer = "";
-        send("ann", ECHO);
         runSeconds(10);
         send("ann", TIMER_AT_ONCE);
         send("ann", ECHO);
@@ -201,7 +202,7 @@ class TimersAfterInputTest extends StagedSilences {
         cluster.workers().forEach(cluster::boot);
         runSeconds(15);
 
-        assertThat(lines).containsExactly("at once ann", "echo ann", "at once ann", "echo ann", "silent ann");
+        assertThat(lines).containsExactly("at once ann", "echo ann", "silent ann", "at once ann", "echo ann");
     }
 
     /** The time of day moves on within a turn, or each call takes a whole turn. */

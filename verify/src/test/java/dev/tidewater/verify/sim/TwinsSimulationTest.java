@@ -61,6 +61,16 @@ class TwinsSimulationTest {
                 .isEmpty();
     }
 
+    @Test
+    void deadlinesKeepTheirPlaceAmongTheRecordsThroughLongHolds() {
+        Campaign campaign = Campaign.run(
+                SimulatedJob.TIMER_TWINS, 1, 16, Runtime.getRuntime().availableProcessors(), _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+    }
+
     @TestFactory
     Stream<DynamicTest> eachExemptTraitStillMeetsItsBug() {
         Map<Trait, Optional<Throwable>> failures = Stream.of(Trait.values())

@@ -33,7 +33,7 @@ import java.util.TreeSet;
 /**
  * Confirms the ends of a job's inputs once in each {@link Tick#INTERVAL}. It lasts as long as its controller, through every change of leader.
  *
- * <p>If the job has a join or a broadcast table, every controller polls the keyed inputs, then the tables, and writes a tick. Otherwise it polls
+ * <p>If the job {@linkplain Topics#hasTicks has ticks}, every controller polls the keyed inputs, then the tables, and writes a tick. Otherwise it polls
  * only the inputs with event time, for the {@linkplain #lastBeforeGrowth cut of a growth}. A standby may lead by the time that is logged.
  */
 public final class Ticker {

@@ -3,6 +3,7 @@ package dev.tidewater.engine.time.ticks;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
+import dev.tidewater.engine.wire.Derived;
 import dev.tidewater.engine.wire.Field;
 import dev.tidewater.engine.wire.MalformedException;
 import dev.tidewater.engine.wire.WireFormat;
@@ -23,6 +24,7 @@ import java.util.Optional;
  * @param troubleMillis when its controller last found that Kafka did not answer for some input; or 0
  * @param writer is drawn by chance for each life of a controller, and is 0 if it is not known
  * @param number rises from each of that writer's ticks to the next, which it begins only when the last is complete
+ * @param appendedMillis its timestamp in Kafka, once it has been read from there
  */
 public record Tick(
         @Field(1) String instance,
@@ -33,20 +35,49 @@ public record Tick(
         @Field(value = 6, optional = true) long clockAheadMillis,
         @Field(value = 7, optional = true) long troubleMillis,
         @Field(value = 1080, optional = true) long writer,
-        @Field(value = 1081, optional = true) long number) {
+        @Field(value = 1081, optional = true) long number,
+        @Derived long appendedMillis) {
 
     public static final WireFormat<Tick> FORMAT = new WireFormat<>(Tick.class, 1);
 
     /** Between two ticks of one controller. */
     public static final Duration INTERVAL = Duration.ofMillis(100);
 
+    public Tick(
+            String instance,
+            long askedMillis,
+            long answeredMillis,
+            List<TopicEnds> inputs,
+            TableCut cut,
+            long clockAheadMillis,
+            long troubleMillis,
+            long writer,
+            long number) {
+        this(instance, askedMillis, answeredMillis, inputs, cut, clockAheadMillis, troubleMillis, writer, number, 0);
+    }
+
     /** Empty for a record that a stranger or a later release has written. */
     public static Optional<Tick> at(Records records, int index) {
         try {
-            return FORMAT.decodeIfOurs(records.data(), records.valueStarts()[index], records.valueLengths()[index]);
+            return FORMAT.decodeIfOurs(records.data(), records.valueStarts()[index], records.valueLengths()[index])
+                    .map(tick -> tick.appendedAt(records.timestamps()[index]));
         } catch (MalformedException _) {
             return Optional.empty();
         }
+    }
+
+    private Tick appendedAt(long millis) {
+        return new Tick(
+                instance,
+                askedMillis,
+                answeredMillis,
+                inputs,
+                cut,
+                clockAheadMillis,
+                troubleMillis,
+                writer,
+                number,
+                millis);
     }
 
     /** Whether Kafka had a record by {@link #answeredMillis}, and before the cut was asked for. */

@@ -596,7 +596,7 @@ public final class InputQueue implements RangeInput {
     }
 
     /** Its partition is known to go at least this far. */
-    long seenEnd() {
+    public long seenEnd() {
         return Math.max(endOffset, readOffset);
     }
 

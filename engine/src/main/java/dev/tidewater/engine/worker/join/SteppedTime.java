@@ -3,6 +3,8 @@ package dev.tidewater.engine.worker.join;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** A time that rises as a position is reached. It forgets steps rather than grow without bound, which only makes the time rise later. */
 public final class SteppedTime {
@@ -19,7 +21,7 @@ public final class SteppedTime {
             ahead.removeLast();
         }
         if (ahead.size() == MAX_STEPS) {
-            dropEveryOther();
+            thin();
         }
         ahead.add(new Step(position, millis));
     }
@@ -46,10 +48,27 @@ public final class SteppedTime {
         return millis;
     }
 
-    private void dropEveryOther() {
-        for (int i = 0; i < MAX_STEPS / 2; i++) {
-            ahead.add(ahead.removeFirst());
-            ahead.removeFirst();
+    /**
+     * Drops steps where they are closest in time, so that no part of a long backlog loses more than another. The oldest stays, or a range
+     * that is always behind would never reach one.
+     */
+    private void thin() {
+        List<Step> steps = List.copyOf(ahead);
+        double[] gaps = IntStream.range(0, MAX_STEPS / 2 - 1)
+                .mapToDouble(pair -> gapWithout(steps, 2 * pair + 1))
+                .sorted()
+                .toArray();
+        ahead.clear();
+        for (int i = 0; i < MAX_STEPS; i++) {
+            if (i % 2 == 0 || i == MAX_STEPS - 1 || gapWithout(steps, i) > gaps[gaps.length / 2]) {
+                ahead.add(steps.get(i));
+            }
         }
+    }
+
+    /** A time may be the least or the greatest long. */
+    private static double gapWithout(List<Step> steps, int index) {
+        return (double) steps.get(index + 1).millis()
+                - (double) steps.get(index - 1).millis();
     }
 }

@@ -12,6 +12,7 @@ import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.join.SteppedTime;
+import dev.tidewater.engine.worker.ticks.PastEnds;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -22,11 +23,11 @@ import org.jspecify.annotations.Nullable;
  * The time of day up to which one range has processed the job's input. A job's timer in processing time fires when this clock passes it.
  *
  * <p>The clock moves in steps, each of which is an offset and a time. A range that reads one of the job's inputs gets a step by asking where
- * its partition ends. A later stage gets one from the marks of the stages before it. No record's timestamp is used, and nothing is
- * stored: a new owner asks again.
+ * its partition ends. A later stage gets one from the marks of the stages before it. No record's timestamp is used, and the range
+ * stores nothing. A new owner asks again, and takes the earlier steps from {@link PastEnds} if it can.
  *
- * <p>For example, a worker comes back at 12:00:25 and finds a timer that fell due at 12:00:15. It asks, and the partition ends at offset 900.
- * The events before 900 run first, and may cancel the timer. The timer goes before the event at 900.
+ * <p>For example, a timer falls due at 12:00:15. The range asks, and the partition ends at offset 900. The events before 900 run first, and may
+ * cancel the timer. The timer goes before the event at 900.
  *
  * <p>Only such evidence moves the clock. A source that cannot be read, an open transaction or a held record holds it for as long as that lasts.
  */
@@ -79,6 +80,9 @@ public final class InputClock implements Frontier.InputTimes {
     /** Null if it holds no records. */
     private @Nullable LongUnaryOperator behindHeld;
 
+    /** Null unless it has timers of the job's own, and reads one partition of an input. */
+    private @Nullable PastEnds past;
+
     private long passedMillis = WatermarkRule.NONE;
 
     /** @param queues the range's sources, with its own partition first */
@@ -99,6 +103,16 @@ public final class InputClock implements Frontier.InputTimes {
         behindHeld = behindHeld == null ? delay : behindHeld.andThen(delay);
     }
 
+    /** Gives it the steps that nobody here has asked for, or that it has had to forget. */
+    public void recallFrom(PastEnds ticks) {
+        past = ticks;
+    }
+
+    /** Whether it has every step that can be had before a queued record. If not, it sets about finding them. */
+    boolean hasStepsBefore(long offset) {
+        return past == null || past.reaches(offset);
+    }
+
     /** At the head of the input. */
     public long millis() {
         long reached = reachedMillis();
@@ -114,16 +128,18 @@ public final class InputClock implements Frontier.InputTimes {
             Source source = sources.get(i);
             lowest = Math.min(lowest, source.steps.advanceTo(source.queue.position()));
         }
-        return lowest;
+        return past == null ? lowest : Math.max(lowest, past.millis());
     }
 
     /** Before a record that has been read. */
     long millisAt(long offset) {
         long reached = millis();
         // Nobody knows yet which of the records before it will be held, or how far its other sources will be by then.
-        return behindHeld != null || sources.size() > 1
-                ? reached
-                : sources.getFirst().steps.at(offset);
+        if (behindHeld != null || sources.size() > 1) {
+            return reached;
+        }
+        long own = sources.getFirst().steps.at(offset);
+        return past == null ? own : Math.max(own, past.millisAt(offset));
     }
 
     /** What keeps it from passing a time, if the range has no record to process. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>If a call blocks the range, or the call whose turn it is has been parked, it waits for that.
  *   <li>A call that has been parked keeps its turn, whatever has fallen due meanwhile.
  *   <li>If a timer is due before the next event, by the watermark or by its {@link DueTimes}, that fires once the {@link Gate} admits it.
- *   <li>If an event is queued, it runs once the gate admits it. Events go in the order of the input.
+ *   <li>If an event is queued, it runs once the gate admits it, and its place among the timers is known. Events go in the order of the input.
  * </ol>
  *
  * <p>A turn is {@link #beginTurn}, and then {@link #next} until that gives no call or the turn's time is up. The answer stays the same until
@@ -118,7 +118,11 @@ public final class Sequencer {
         if (input.isEmpty()) {
             return gate.holdsEvents() ? Next.Waiting.of(Wait.TABLE) : Next.Idle.INSTANCE;
         }
-        return gate.admitsEvent() ? Next.Call.EVENT : Next.Waiting.of(Wait.TABLE);
+        if (!gate.admitsEvent()) {
+            return Next.Waiting.of(Wait.TABLE);
+        }
+        boolean hasItsPlace = calls.hasStartedEvent() || clock.admits(input.headBatch(), input.headIndex());
+        return hasItsPlace ? Next.Call.EVENT : Next.Waiting.of(Wait.INPUT);
     }
 
     private boolean mayTimerBeFirst(TimerSchedule schedule) {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.order;
 
+import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.worker.input.InputBatch;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +46,22 @@ public final class TimerClock {
         long inputMillis = inputClock == null
                 ? Long.MIN_VALUE
                 : inputClock.millisAt(batch.records().offsets()[index]);
-        long readMillis = turnMillis - (turnNanos - batch.readNanos()) / NANOS_PER_MILLI;
-        return timesOf(inputMillis, readMillis, nowOf(timers));
+        return timesOf(inputMillis, readMillisOf(batch), nowOf(timers));
+    }
+
+    /**
+     * Whether it can be said which timers go before an event. One that was read long after a timer fell due may have arrived before that or
+     * after, and waits while the ticks are read. It never waits for the timer itself.
+     */
+    public boolean admits(InputBatch batch, int index) {
+        return timers == null
+                || inputClock == null
+                || timers.earliestAfterInput() >= readMillisOf(batch) - SourceTime.PROMPT_MILLIS
+                || inputClock.hasStepsBefore(batch.records().offsets()[index]);
+    }
+
+    private long readMillisOf(InputBatch batch) {
+        return turnMillis - (turnNanos - batch.readNanos()) / NANOS_PER_MILLI;
     }
 
     /** While no event is queued. */

@@ -21,6 +21,9 @@ public interface TimerSchedule {
     /** Empty if it has turned out that none is due, or if that is not known until a load has ended. It begins that load. */
     Optional<KeyedTimer> firstDue(long watermark, DueTimes times, int eventHash);
 
+    /** No timer that waits for the input is before this. */
+    long earliestAfterInput();
+
     /** Whether a timer that is not prompt has fallen due by the time of day, and has yet to fire. It may begin a load. */
     boolean hasOverdue();
 

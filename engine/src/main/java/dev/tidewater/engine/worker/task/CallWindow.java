@@ -457,7 +457,7 @@ final class CallWindow implements StartedCalls {
         long before = calls.lastEventRank();
         if (eventsToStart.isEmpty() && calls.eventShare.hasRoomForCall()) {
             input.lookAhead(
-                    RangeInput.Seeker.CALLS, tables::admitsAhead, (batch, index, rank, watermark, awaitsJudgement) -> {
+                    RangeInput.Seeker.CALLS, this::admitsAhead, (batch, index, rank, watermark, awaitsJudgement) -> {
                         if (rank > before && calls.lastEventRank() == before) {
                             warmFrom(batch, index);
                         }
@@ -482,6 +482,10 @@ final class CallWindow implements StartedCalls {
                     });
         }
         return calls.lastEventRank() != before;
+    }
+
+    private boolean admitsAhead(InputBatch batch) {
+        return tables.admitsAhead(batch) && clock.admits(batch, batch.records().count() - 1);
     }
 
     /** If the range has only a part of its partition, some of these keys are other ranges', which wastes a little. */

@@ -13,6 +13,7 @@ import dev.tidewater.engine.worker.order.InputClock;
 import dev.tidewater.engine.worker.order.PassedTime;
 import dev.tidewater.engine.worker.order.StartedCalls;
 import dev.tidewater.engine.worker.order.TableGate;
+import dev.tidewater.engine.worker.ticks.PastEnds;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -101,7 +102,7 @@ public final class InputTime {
     static @Nullable InputClock newClock(TaskContext taskContext, List<InputQueue> queues) {
         Stages stages = taskContext.stages();
         Stage<?, ?> stage = stages.of(queues.getFirst().range().partition()).stage();
-        return taskContext
+        InputClock clock = taskContext
                 .inputClocks()
                 .newClock(
                         queues,
@@ -109,6 +110,14 @@ public final class InputTime {
                                 stages.sendersTo(stage).boxed().toList(), stages.joins()::wantProgress),
                         partition -> taskContext.inputs().layout().source(partition),
                         taskContext.wake());
+        if (clock != null && stage.hasJobsTimers() && !stage.isInternal() && queues.size() == 1) {
+            clock.recallFrom(new PastEnds(
+                    stages.order(),
+                    stages.clock(),
+                    queues.getFirst(),
+                    taskContext.inputs().layout()));
+        }
+        return clock;
     }
 
     /** Says that some later stage wants new marks. */

@@ -201,8 +201,8 @@ final class RangeTimers implements TimerSchedule {
         return join == null ? prompt.earliestMillis() > dueWhenSetMillis : holding() == Holding.NONE;
     }
 
-    /** No timer that waits for the input is before this. */
-    long earliestAfterInput() {
+    @Override
+    public long earliestAfterInput() {
         return afterInput == null ? Long.MAX_VALUE : afterInput.earliestMillis();
     }
 

@@ -39,4 +39,17 @@ class SteppedTimeTest {
         }
         assertThat(time.advanceTo(steps)).isEqualTo(steps);
     }
+
+    @Test
+    void theOldestStepsAreThinnedNoMoreThanTheNewest() {
+        int perStepKept = 100;
+        int steps = perStepKept * SteppedTime.MAX_STEPS;
+        for (int position = 1; position <= steps; position++) {
+            time.add(position, position);
+        }
+
+        for (int position = 1; position <= steps; position++) {
+            assertThat(time.advanceTo(position)).isGreaterThan(position - 4L * perStepKept);
+        }
+    }
 }

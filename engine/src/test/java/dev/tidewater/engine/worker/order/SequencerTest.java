@@ -89,6 +89,11 @@ class SequencerTest {
         }
 
         @Override
+        public long earliestAfterInput() {
+            return afterInput.isEmpty() ? Long.MAX_VALUE : afterInput.first();
+        }
+
+        @Override
         public boolean hasOverdue() {
             return !afterInput.headSet(now(), true).isEmpty();
         }

@@ -55,7 +55,7 @@ public final class TickChecker implements SimPartition.Observer {
 
     private void check(Tick tick) {
         if (!Topics.hasTicks(cluster.job())) {
-            throw new Violation("ticks", "a job with no join and no broadcast table wrote " + tick);
+            throw new Violation("ticks", "a job that needs no ticks wrote " + tick);
         }
         for (TopicEnds ends : tick.inputs()) {
             for (int index = 0; index < ends.offsets().size() && isWhole(ends.topic()); index++) {

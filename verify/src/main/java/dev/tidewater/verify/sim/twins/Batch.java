@@ -126,10 +126,20 @@ final class Batch {
             case WATCHDOG -> {
                 boolean keptUp =
                         history.disturbances().isEmpty() && script.growth().isEmpty();
-                observed.silences().breachOf(index, key, items, keptUp).ifPresent(breaches::add);
+                observed.silences()
+                        .breachOf(index, key, items, keptUp, sent -> isPlacedAmongTimers(index, sent))
+                        .ifPresent(breaches::add);
                 yield items;
             }
         };
+    }
+
+    /** Elsewhere a later record may still cancel a timer, which is the open bug SX2a. */
+    private boolean isPlacedAmongTimers(int index, Sent sent) {
+        return index == 0
+                && !recipe.has(Step.BROADCAST_LOOKUP)
+                && history.growthsOf(Script.USES).isEmpty()
+                && history.gaps().around(sent).isEmpty();
     }
 
     private Item reminderOf(int index, Item item) {

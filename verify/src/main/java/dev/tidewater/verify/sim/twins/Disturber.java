@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim.twins;
 
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.CommittedOffsets;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
@@ -7,6 +8,7 @@ import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Order;
 import dev.tidewater.verify.sim.ports.SimPartition;
+import dev.tidewater.verify.sim.ports.SimTransaction;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.util.EnumSet;
@@ -56,6 +58,17 @@ public final class Disturber {
     /** Starts the job too. */
     public void run() {
         runUntil(twin.script.endMillis());
+    }
+
+    /** The same, but the uses are then hidden by an open transaction, and at last one input is out of reach for up to two minutes. */
+    public void runWithLongHolds() {
+        runUntil(twin.script.endMillis() - dice.uniform(12_000, 25_000));
+        hideUses(dice.uniform(3_000, 8_000));
+        inflict(dice.pick(OF_A_RUNNING_JOB));
+        twin.note(Disturbance.BACKLOG_OF_ONE_TOPIC);
+        Runnable over = witnesses.unsettleWorkers();
+        takeOffline(dice.chance(0.5) ? Script.USES : dice.pick(twin.inputs()), dice.uniform(35_000, 120_000));
+        over.run();
     }
 
     /** To a plain join, a lookup or a table with late changes, what is older than the job is a backfill with other rules. */
@@ -135,16 +148,7 @@ public final class Disturber {
                 witnesses.unsettleWorkers().run();
             }
             case BLACKOUT -> takeDown(cluster.machines());
-            case BACKLOG_OF_ONE_TOPIC -> {
-                String topic = dice.pick(twin.inputs());
-                long fromMillis = twin.nowMillis();
-                Runnable mend = cluster.kafka().takeOffline(topic);
-                pass(dice.uniform(2_000, 10_000));
-                mend.run();
-                if (Script.TOPICS.contains(topic)) {
-                    witnesses.missedAllSince(fromMillis);
-                }
-            }
+            case BACKLOG_OF_ONE_TOPIC -> takeOffline(dice.pick(twin.inputs()), dice.uniform(2_000, 10_000));
             case RESTART -> {
                 Machine machine = dice.pick(cluster.machines());
                 machine.kill();
@@ -192,6 +196,31 @@ public final class Disturber {
         });
         twin.restore(savepoint);
         witnesses.missedAllSince(fromMillis);
+    }
+
+    private void takeOffline(String topic, long millis) {
+        long fromMillis = twin.nowMillis();
+        Runnable mend = cluster.kafka().takeOffline(topic);
+        pass(millis);
+        mend.run();
+        if (Script.TOPICS.contains(topic)) {
+            witnesses.missedAllSince(fromMillis);
+        }
+    }
+
+    /** The transaction's record and its marker each take an offset. */
+    private void hideUses(long millis) {
+        twin.note(Disturbance.BACKLOG_OF_ONE_TOPIC);
+        Runnable over = witnesses.unsettleWorkers();
+        List<SimPartition> partitions = cluster.kafka().partitions(Script.USES);
+        Partition name = new Partition(Script.USES, dice.below(partitions.size()));
+        SimTransaction transaction = new SimTransaction(twin.world, partitions.get(name.index()));
+        transaction.send(new Entry(new byte[1], new byte[1], List.of()));
+        twin.history.noteArrival(name, twin.nowMillis());
+        pass(millis);
+        transaction.abort();
+        twin.history.noteArrival(name, twin.nowMillis());
+        over.run();
     }
 
     private void takeDown(List<Machine> machines) {

@@ -131,6 +131,10 @@ final class Functions {
     private record Watchdog(int step, boolean raisesAlarms) implements ProcessFunction<String, String, String> {
         @Override
         public void process(String key, String text, Context context, Consumer<String> out) {
+            Long cancelledMillis = context.state(DUE).get();
+            if (cancelledMillis != null) {
+                context.emit(Graph.SILENCES, key, Silences.report(step, totalIn(context), cancelledMillis, false));
+            }
             context.state(TOTAL).set(totalIn(context) + 1);
             postpone(Timer.inProcessingTime(context.timers().nowMillis() + Step.SILENCE.toMillis()), context);
             if (raisesAlarms) {
@@ -146,7 +150,8 @@ final class Functions {
             if (timer.tag().startsWith(Step.ALARM)) {
                 out.accept(timer.tag());
             } else {
-                context.emit(Graph.SILENCES, key, Silences.report(step, totalIn(context), timer.atMillis()));
+                context.emit(Graph.SILENCES, key, Silences.report(step, totalIn(context), timer.atMillis(), true));
+                context.state(DUE).clear();
             }
         }
     }

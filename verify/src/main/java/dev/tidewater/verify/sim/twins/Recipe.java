@@ -46,6 +46,15 @@ public record Recipe(
                 recipe -> focus.isIn(recipe) && recipe.traits().allMatch(it -> it == focus || !it.isExempt()));
     }
 
+    /** It has timers in processing time. For every other seed they are in the first stage, where their place among the records is strictest. */
+    public static Recipe withAWatchdog(long seed) {
+        return firstOf(
+                seed,
+                Optional.empty(),
+                seed % 2 == 0 ? List.of(Step.WATCHDOG) : List.of(),
+                recipe -> recipe.has(Step.WATCHDOG) && recipe.traits().noneMatch(Trait::isExempt));
+    }
+
     private static Recipe firstOf(
             long seed, Optional<Troubles.Kind> aimed, List<Step> first, Predicate<Recipe> isWanted) {
         Dice dice = new Dice(~seed);
