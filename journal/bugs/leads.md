@@ -58,7 +58,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 The check of twins says "BROADCAST_LOOKUP misses a change" in the undisturbed twin of a recipe with the steps `REKEY, PASS, JOIN_AS_OF, BROADCAST_LOOKUP`, allowed lateness and a busy table. It does so at 755f0dbef too. Ordinary seeds seldom draw that. To see it, have `Trait.firstSteps` give `REKEY, PASS`, and run `simulate --job TWINS --trait LOOKUP_OF_A_BUSY_TABLE` with the seeds 1 and 2. It failed in 3 of 30 such seeds. The checker expects a late record to wait for the watermark that it met in its own partition, and the lookup saw an earlier table than that. Nobody has found out which of the two is wrong.
 
 ## From the outside tests of 6e393418f and its fixes
-- `StaleDiskIT.theOthersGoOnWithAllThatTheyHaveOnceTheLastLeaderIsGivenUp` once left its partition without a leader for two minutes, at a load of 130. The brokers' logs were not kept. `Leaderless.awaitFencing` waits 10 s for Kafka to miss the broker that is given up. If that takes longer, no partition is leaderless yet, and nobody looks again.
 - Two storms with 66 and 70 partitions had thousands of events that passed overdue timers, five that missed a change of a join's row, and 96 later broadcast rows. They fit SX2, RD2 and RD1, and were not traced.
 - `WatermarkEmitter.send` pauses after every round in shared logs, so WD2 may begin sooner there. Each range of a shared log fetches a large record by itself. A new leader may release borrowed spares for good.
 - A mend that is retried after an upgrade which adds a field may get 409, since its fingerprint goes by encoded bytes.

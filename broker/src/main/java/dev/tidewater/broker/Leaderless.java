@@ -2,6 +2,8 @@ package dev.tidewater.broker;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,11 +13,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.Endpoint;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.metadata.PartitionRegistration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The partitions that have no leader, and that Kafka could give to this node whatever its disk holds.
@@ -28,8 +32,10 @@ final class Leaderless {
     /** A partition, in one spell without a leader. */
     private record Orphan(TopicPartition partition, LogId log, int leaderEpoch) {}
 
-    /** Several times what Kafka needs to miss a broker. One that is still there after this was given up in error. */
+    /** Several times what Kafka usually needs to miss a broker. One that still answers after this was given up in error. */
     private static final Duration FENCING_TIME = Duration.ofSeconds(10);
+
+    private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
 
     private static final Duration ELECTION_INTERVAL = Duration.ofSeconds(1);
 
@@ -92,8 +98,31 @@ final class Leaderless {
             Waiting.pause();
         }
         long deadline = System.nanoTime() + FENCING_TIME.toNanos();
-        while (givenUp.stream().anyMatch(id -> isActive(kafka.image(), id)) && System.nanoTime() - deadline < 0) {
-            Waiting.pause();
+        Waiting waiting = new Waiting();
+        for (int id : givenUp) {
+            // Its partitions are orphans only once it is missed, and nobody looks for those after this.
+            while (isActive(kafka.image(), id)) {
+                if (System.nanoTime() - deadline < 0) {
+                    Waiting.pause();
+                } else if (answers(kafka.image().cluster().broker(id))) {
+                    break;
+                } else {
+                    waiting.because("Kafka has yet to miss broker " + id + ", which is given up and does not answer");
+                }
+            }
+        }
+    }
+
+    private static boolean answers(@Nullable BrokerRegistration broker) {
+        return broker != null && broker.listeners().values().stream().anyMatch(Leaderless::accepts);
+    }
+
+    private static boolean accepts(Endpoint listener) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(listener.host(), listener.port()), CONNECT_TIMEOUT_MILLIS);
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 

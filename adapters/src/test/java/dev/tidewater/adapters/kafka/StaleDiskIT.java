@@ -129,6 +129,19 @@ class StaleDiskIT {
     }
 
     @Test
+    void alsoIfKafkaIsSlowToMissThatLeader() throws Exception {
+        leaveTheFirstAsLastLeader();
+        behind.kill();
+
+        behind.launch("--give-up=1", "--set=broker.session.timeout.ms=18000");
+        whole.launch("--give-up=1", "--set=broker.session.timeout.ms=18000");
+
+        awaitInSync(2, 3);
+        send(1);
+        assertThat(readAll()).isEqualTo(acknowledged);
+    }
+
+    @Test
     void aLastLeaderWhoseLogWasDeletedByHandCopiesItBeforeItLeads() throws Exception {
         Path listed = stale.file("log/replication-offset-checkpoint");
         await().atMost(PATIENCE)
