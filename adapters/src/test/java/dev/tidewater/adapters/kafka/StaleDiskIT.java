@@ -128,10 +128,14 @@ class StaleDiskIT {
         assertThat(readAll()).isEqualTo(acknowledged);
     }
 
+    /** The second broker has long been missed, so it does not have to wait for that at its start. */
     @Test
     void alsoIfKafkaIsSlowToMissThatLeader() throws Exception {
-        leaveTheFirstAsLastLeader();
         behind.kill();
+        awaitInSync(1, 3);
+        send(1);
+        whole.kill();
+        stale.kill();
 
         behind.launch("--give-up=1", "--set=broker.session.timeout.ms=18000");
         whole.launch("--give-up=1", "--set=broker.session.timeout.ms=18000");
