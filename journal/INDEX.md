@@ -805,6 +805,11 @@
 - [TC6. An upsert topic ended on a key's old value if the key left the cache in mid-commit](bugs/bug-TC6-an-upsert-goes-back-after-an-eviction.md)
 - [TD1. `replace-journal --go-back` waited for ever for a savepoint whose worker had died](bugs/bug-TD1-savepoint-with-no-copier.md)
 - [TD2. A new leader's autoscaler shrank a blocked job to the workers that were alive](bugs/bug-TD2-a-new-leader-shrinks-a-blocked-job.md)
+- [TD3. A job that ends at a time lost the rows of a compacted table that was made with `asTable()`](bugs/bug-TD3-an-end-at-a-time-hides-a-streams-rows.md)
+- [TD4. With `--until latest`, a `joinAsOf` of a quiet table gave no results](bugs/bug-TD4-an-idle-table-holds-events-at-the-end.md)
+- [TD5. A record that had just been reported as alone was paired after an upgrade](bugs/bug-TD5-a-reported-record-is-paired-after-an-upgrade.md)
+- [TD6. A job ended as a success although it had reported lost results](bugs/bug-TD6-an-end-hides-lost-results.md)
+- [TD7. After an upgrade that allows more lateness, `deduplicate` lets repeats through](bugs/bug-TD7-more-lateness-lets-repeats-through.md)
 - [TE1. Compaction during the first load of an `asTable()` gave a wrong join](bugs/bug-TE1-as-table-in-a-backlog.md)
 - [TE2. A late row was mapped once for each join](bugs/bug-TE2-late-row-mapped-twice.md)
 - [TE4. A join replaced the author's own `onLate`](bugs/bug-TE4-on-late-replaced.md)

@@ -112,8 +112,8 @@ final class IntervalJoin<K, A, B, R> implements TimeOrder.Arranging<K, Either<A,
     public void onTimer(K key, Timer timer, Context context) {
         lefts.onTimer(timer, context);
         rights.onTimer(timer, context);
-        unmatchedLefts.onTimer(key, timer, next, context);
-        unmatchedRights.onTimer(key, timer, next, context);
+        unmatchedLefts.onTimer(key, timer, lefts, next, context);
+        unmatchedRights.onTimer(key, timer, rights, next, context);
     }
 
     @Override

@@ -92,6 +92,17 @@ final class RecentRecords<V> {
         context.state(progress).remove(context.timestampMillis());
     }
 
+    /** Says that a record has been reported as having no partner. Its sweep comes later, and an upgrade may lengthen its stay meanwhile. */
+    void forgetReported(Position ofUnmatched, Context context) {
+        long millis = ofUnmatched.millis();
+        if (keeps && ofUnmatched.equals(Position.firstOf(millis))) {
+            context.state(firsts).remove(millis);
+        } else if (keeps) {
+            // The records of one instant have the same partners.
+            context.state(others).removeRange(Position.firstOf(millis), Position.firstOf(millis + 1));
+        }
+    }
+
     void onTimer(Timer timer, Context context) {
         if (!timer.tag().equals(tag)) {
             return;

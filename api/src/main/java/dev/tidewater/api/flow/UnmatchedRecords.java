@@ -67,7 +67,8 @@ final class UnmatchedRecords<V, R> {
         }
     }
 
-    <K> void onTimer(K key, Timer timer, Sink<K, R> next, Context context) {
+    /** @param kept the same side's records that partners may find */
+    <K> void onTimer(K key, Timer timer, RecentRecords<V> kept, Sink<K, R> next, Context context) {
         if (result != null && timer.tag().startsWith(tagStart)) {
             Position place = placeOf(timer);
             V value = context.state(records).get(place);
@@ -76,6 +77,7 @@ final class UnmatchedRecords<V, R> {
                 context.timers().set(timerOf(place));
             } else if (value != null) {
                 context.state(records).remove(place);
+                kept.forgetReported(place, context);
                 next.accept(key, result.apply(value), context);
             }
         }

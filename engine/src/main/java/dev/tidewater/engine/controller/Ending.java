@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ final class Ending {
     private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
+    private final BooleanSupplier awaitsOperator;
     private final Runnable onEnded;
 
     /** The lowest watermark of each stage that is done. */
@@ -50,8 +52,12 @@ final class Ending {
 
     private boolean isAsking;
 
-    /** @param onEnded may run more than once */
-    Ending(LeaderContext context, HeartbeatTracker heartbeats, Runnable onEnded) {
+    /**
+     * @param awaitsOperator whether results have been lost or repeated, and nobody has accepted that. An end would pass for a success
+     * @param onEnded may run more than once
+     */
+    Ending(LeaderContext context, HeartbeatTracker heartbeats, BooleanSupplier awaitsOperator, Runnable onEnded) {
+        this.awaitsOperator = awaitsOperator;
         this.context = context;
         this.state = context.state();
         this.heartbeats = heartbeats;
@@ -77,9 +83,11 @@ final class Ending {
         }
         int number = watermarks.size();
         if (number == context.job().stages().size()) {
-            LOG.info("The job has read its input to the end, and has published all its results");
-            context.decisions().decide(new ControlEvent.InputEnded());
-            context.decisions().whenDurable(onEnded);
+            if (!awaitsOperator.getAsBoolean()) {
+                LOG.info("The job has read its input to the end, and has published all its results");
+                context.decisions().decide(new ControlEvent.InputEnded());
+                context.decisions().whenDurable(onEnded);
+            }
             return;
         }
         Stage<?, ?> stage = context.job().stages().get(number);
@@ -99,7 +107,8 @@ final class Ending {
         return context.job().sendersTo(stage).stream()
                 .map(sender -> watermarks.get(context.job().stages().indexOf(sender)))
                 .min(Long::compare)
-                .or(until::lastWatermark)
+                .or(() -> until.lastWatermarkOf(
+                        context.job(), stage, state.layout().createdMillis()))
                 .orElse(WatermarkRule.NONE);
     }
 

@@ -203,7 +203,11 @@ final class Leader implements RpcEndpoint.Handler {
         parts.onStart(overview::start);
         parts.onTick(() -> ifJournalIsUsable(unusedJournals::tick));
         parts.onTick(tableWaits::tick);
-        Ending ending = new Ending(context, heartbeats, onEnded);
+        Ending ending = new Ending(
+                context,
+                heartbeats,
+                () -> !lostTails.problems().isEmpty() || !repeats.problems().isEmpty(),
+                onEnded);
         parts.onStart(ending::start).onTick(ending::tick);
         parts.onTick(new TurnStages(context)::tick);
         parts.onTick(() -> context.ticker().follow(state.layout())).reporting(context.ticker()::problems);

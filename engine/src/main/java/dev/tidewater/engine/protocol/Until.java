@@ -57,6 +57,24 @@ public record Until(
                         reader.tableState().isPresent() && job.sendersTo(reader).contains(table));
     }
 
+    /** Whether a stage feeds a table, and passes over its records from the end's time on. Compaction may have removed a row in favour of one of those. */
+    public boolean hidesLaterRowsOf(Job job, Stage<?, ?> stage) {
+        return millis.isPresent()
+                && (stage.readsTable() || stage.isStreamAndTable())
+                && limitedTimeOf(job, stage.name()).isPresent();
+    }
+
+    /**
+     * The watermark that a source's partitions come to at their ends, if any. A table that may go idle has no more rows to give by then, so it
+     * gets what it would have had in a live job, and holds no event back.
+     */
+    public Optional<Long> lastWatermarkOf(Job job, Stage<?, ?> stage, long createdMillis) {
+        return lastWatermark()
+                .or(() -> Optional.ofNullable(stage.eventTime())
+                        .filter(time -> time.idleTimeout() != null && needsEveryRow(job, stage))
+                        .map(time -> createdMillis - time.lateness().toMillis() - 1));
+    }
+
     public Map<String, BoundedLog.End> endsByTopic() {
         return ends.stream()
                 .collect(Collectors.toMap(

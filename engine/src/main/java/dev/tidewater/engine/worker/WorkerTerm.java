@@ -61,6 +61,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -167,20 +168,23 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         byte[] probe = JournalRecord.FORMAT.encode(new JournalRecord.Probe());
         ClockPoll clockPoll = new ClockPoll(
                 ports.loop(), clock, then -> ports.log().compareClocks(topics.journal(), probe, then), this::wake);
+        IntPredicate hidesLaterRows = stage -> layout.until()
+                .filter(until -> until.hidesLaterRowsOf(job, job.stages().get(stage)))
+                .isPresent();
         InputFetcher inputs = new InputFetcher(
                 ports,
                 settings,
                 topics,
                 layout,
                 stage -> PartitionCheck.Stake.of(job.stages().get(stage)),
-                stage -> job.stages().get(stage).acceptsCompaction(),
+                stage -> job.stages().get(stage).acceptsCompaction() && !hidesLaterRows.test(stage),
                 committer::roundNanos,
                 () -> committer.earliestMillis(clock.lowestMillis()),
                 this::wake);
         inputs.readHopsEvery(committer::hopNanos);
         inputs.guardTombstonesOf(stage -> job.stages().get(stage).takesTombstones());
         inputs.hideDeletedRowsFrom(stage -> job.stages().get(stage).needsOnlyLatestRows());
-        inputs.guardBacklogsOf(stage -> job.stages().get(stage).needsWholeBacklog());
+        inputs.guardBacklogsOf(stage -> job.stages().get(stage).needsWholeBacklog() || hidesLaterRows.test(stage));
         inputs.followGrowthOf(stage -> inputs.layout().canFollowGrowth(job, stage), link::reportSoon);
         Trust trust = first.trust().orElse(Trust.USUAL);
         BroadcastCopies broadcasts = new BroadcastCopies(job, trust, ports, clock, this::wake);

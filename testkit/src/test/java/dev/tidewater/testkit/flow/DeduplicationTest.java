@@ -16,7 +16,10 @@ import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Windows;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.testkit.Disruption;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -140,6 +143,23 @@ class DeduplicationTest {
         rig.send("left", "k", "", 10);
 
         assertThat(rig.harness.takeRejects("dead")).singleElement().asString().contains("it has no id for operator d");
+    }
+
+    @Test
+    void anUpgradeThatAllowsMoreLatenessLetsNoRepeatThrough() {
+        AtomicLong latenessMillis = new AtomicLong(10);
+        Rig rig = new Rig(
+                Disruption.CRASH,
+                pipeline -> byFirstLetter(pipeline.from(topic("left", latenessMillis.get()))
+                                .byKey())
+                        .to(OUT));
+        rig.send("left", "k", "a1", 100).watermark(1_000);
+
+        latenessMillis.set(5_000);
+        rig.send("left", "other", "has the job upgraded", 1_100).send("left", "k", "a2", 100);
+
+        List<String> results = rig.results();
+        KnownBug.expectFailure("TD7", "k a2", () -> assertThat(results).doesNotContain("k a2"));
     }
 
     @Test

@@ -116,6 +116,20 @@ class OuterIntervalJoinsTest {
         assertThat(rig.results()).containsExactly("paid order+payment", "unpaid order+");
     }
 
+    @Test
+    void oneThatWasReportedJustBeforeIsNotPairedAsWell() {
+        AtomicLong intervalMillis = new AtomicLong(100);
+        Rig rig = new Rig(Disruption.CRASH, leftJoinWithin(intervalMillis));
+        rig.send("left", "k", "first", 1_000).send("left", "k", "second", 1_000).watermark(1_105);
+        assertThat(rig.results()).containsExactly("k first+", "k second+");
+
+        intervalMillis.set(400);
+        rig.send("right", "other", "has the job upgraded", 1_110);
+        rig.send("right", "k", "payment", 1_300).watermark(2_000);
+
+        assertThat(rig.results()).noneMatch(result -> result.endsWith("payment"));
+    }
+
     private static Consumer<Pipeline> leftJoinWithin(AtomicLong millis) {
         return pipeline -> pipeline.from(topic("left"))
                 .byKey()

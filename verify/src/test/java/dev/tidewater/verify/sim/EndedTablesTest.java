@@ -3,8 +3,11 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.starts.EndOrder;
@@ -12,16 +15,19 @@ import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.starts.StartAt;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.verify.sim.check.Patience;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.ports.SimLoop;
+import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.World;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,20 +39,25 @@ import org.junit.jupiter.api.Test;
 /** A job with an end copies a table. Before the job is created, compaction has left a harmless gap there. */
 class EndedTablesTest {
     private static final String TABLE = "names";
+    private static final String USES = "uses";
+    private static final String QUIET = "quiet";
     private static final String ENDED = "hasEnded=true";
     private static final String BLOCKED = "where --until ends that topic";
     private static final long HOUR_MILLIS = 3_600_000;
     private static final Output<String, String> ROWS = Output.upserts("rows", Codecs.STRING, Codecs.STRING);
 
     private final World world = World.create(new Dice(1).fork());
-    private final Job job = copying();
+    private Job job = copying();
     private final Cluster cluster = new Cluster(world, Scenario.ofFleet(1), _ -> job);
     private final Client client = cluster.connect(new SimLoop(world, "operator"));
     private final List<String> rows = new ArrayList<>();
     private String status = "";
+    private String blockingUse = "lost";
 
     EndedTablesTest() {
         Trace.silence();
+        List.of(USES, QUIET, "late", "audit", "tidewater.ledger.to.named")
+                .forEach(topic -> cluster.kafka().grow(topic, 1));
         send("ann", "replaced");
         send("ann", "ann's");
         send("bob", "bob's");
@@ -107,6 +118,82 @@ class EndedTablesTest {
         assertThat(run()).contains(BLOCKED).doesNotContain(ENDED);
     }
 
+    @Test
+    void aStreamThatFeedsATableStopsAtAnyGapIfTheJobEndsAtATime() {
+        Pipeline pipeline = new Pipeline();
+        Flow<String, String> changes = pipeline.from(timed(TABLE, Optional.empty()));
+        changes.to(Output.appends("audit", Codecs.STRING, Codecs.STRING));
+        pipeline.from(timed(USES, Optional.empty()))
+                .byKey()
+                .join("named", changes.byKey().asTable(), (_, name) -> name.orElse("nobody's"))
+                .to(ROWS);
+        job = pipeline.job();
+        long untilMillis = world.timeline().wallMillis();
+        send("bob", "too late");
+        compact();
+
+        create(new EndOrder("a time", Optional.of(untilMillis), Map.of(), Optional.empty()));
+
+        assertThat(run()).contains("compaction").doesNotContain(ENDED);
+    }
+
+    @Test
+    void aTableThatMayGoIdleHoldsNoEventBackAtTheLatestOffsets() {
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(timed(USES, Optional.empty()))
+                .byKey()
+                .joinAsOf(
+                        "named",
+                        pipeline.table(timed(QUIET, Optional.of(Duration.ofSeconds(5)))),
+                        (_, name) -> name.orElse("nobody's"))
+                .to(ROWS);
+        job = pipeline.job();
+        send(QUIET, "bob", "bob's");
+        send(USES, "bob", "is closed by the next");
+        send(USES, "bob", "stays open");
+
+        create(Map.of());
+
+        assertThat(run()).contains(ENDED);
+        assertThat(rows).containsExactly("bob's");
+    }
+
+    @Test
+    void aJobThatHasLostResultsEndsOnlyOnceThatIsAccepted() {
+        job = Job.reading(USES, Codecs.STRING, Codecs.STRING).writing(ROWS).process((key, use, context) -> {
+            if (use.equals(blockingUse)) {
+                throw new IllegalStateException(BLOCKED);
+            }
+            if (!use.equals("last")) {
+                context.emit(ROWS, key, use);
+            }
+        });
+        send(USES, "bob", "kept");
+        send(USES, "bob", "lost");
+        send(USES, "bob", "last");
+        create(Map.of());
+        assertThat(run()).contains(BLOCKED);
+        blockingUse = "last";
+        world.timeline().runFor(120 * Timeline.SECONDS);
+        SimPartition output = cluster.kafka().partitions(ROWS.topic()).getFirst();
+        assertThat(output.electUncleanly(1, (_, _) -> {})).isOne();
+        awaitStatus(() -> {}, "accept-loss");
+
+        blockingUse = "none";
+        world.timeline().runFor(120 * Timeline.SECONDS);
+        status = "";
+        awaitStatus(() -> {}, "until=Optional[");
+        assertThat(status).contains("accept-loss").doesNotContain(BLOCKED, ENDED);
+
+        awaitStatus(() -> client.remedy(new Remedy.AcceptLoss(), true, _ -> {}), ENDED);
+    }
+
+    private static Stage.Builder<String, String> timed(String topic, Optional<Duration> idleAfter) {
+        EventTime<String> time = EventTime.<String>ofRecords(Duration.ZERO);
+        return Job.reading(topic, Codecs.STRING, Codecs.STRING)
+                .eventTime(idleAfter.map(time::idleAfter).orElse(time).lateTo("late"));
+    }
+
     private static Job copying() {
         Pipeline pipeline = new Pipeline();
         pipeline.table(Job.reading(TABLE, Codecs.STRING, Codecs.STRING)).to(ROWS);
@@ -114,7 +201,10 @@ class EndedTablesTest {
     }
 
     private void create(Map<String, StartAt> offsets) {
-        EndOrder order = new EndOrder("latest", Optional.empty(), offsets, Optional.of(new StartAt.Latest()));
+        create(new EndOrder("latest", Optional.empty(), offsets, Optional.of(new StartAt.Latest())));
+    }
+
+    private void create(EndOrder order) {
         Orders orders = new Orders("", 0, List.of(), InputStarts.NONE, Optional.of(order));
         cluster.deployEach(_ -> new Cluster.Build(job, "", _ -> {}, orders), (_, _) -> {});
         cluster.controllers().forEach(cluster::boot);
@@ -124,7 +214,7 @@ class EndedTablesTest {
     private String run() {
         cluster.ensureWorkers(1);
         cluster.workers().forEach(cluster::boot);
-        awaitStatus(() -> client.command(new Command.Rescale(1), _ -> {}), ENDED, BLOCKED);
+        awaitStatus(() -> client.command(new Command.Rescale(1), _ -> {}), ENDED, BLOCKED, "compaction has");
         return status;
     }
 
@@ -137,9 +227,13 @@ class EndedTablesTest {
     }
 
     private void send(String key, String row) {
+        send(TABLE, key, row);
+    }
+
+    private void send(String topic, String key, String row) {
         Entry entry = new Entry(Codecs.STRING.encode(key), Codecs.STRING.encode(row), List.of());
         cluster.kafka()
-                .partitions(TABLE)
+                .partitions(topic)
                 .getFirst()
                 .produce(List.of(entry), world.timeline().wallMillis(), 0);
         world.timeline().runFor(Timeline.SECONDS);

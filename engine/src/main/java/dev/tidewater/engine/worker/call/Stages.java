@@ -289,7 +289,7 @@ public final class Stages {
                 .endingAt(layout.until()
                         .map(until -> new InputEnd(
                                 until.endsOf(stage.input()).get(index),
-                                until.lastWatermark(),
+                                until.lastWatermarkOf(job, stage, layout.createdMillis()),
                                 !Until.needsEveryRow(job, stage))));
     }
 }
