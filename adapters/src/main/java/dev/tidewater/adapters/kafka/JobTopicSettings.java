@@ -29,11 +29,11 @@ public final class JobTopicSettings {
     private static final Map<String, String> RARE_RECORDS =
             Map.of(TopicConfig.RETENTION_MS_CONFIG, "-1", TopicConfig.RETENTION_BYTES_CONFIG, Long.toString(10L << 30));
 
-    /** A worker that starts within an hour of an outage finds the rows that the backlog needs. Each start reads that hour's changes. */
+    /** A backlog finds its rows for as long as the ticks that order it are kept. Each start reads that week's changes. */
     private static final Map<String, String> BROADCAST = Map.of(
             TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT,
             TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG,
-                    Long.toString(Duration.ofHours(1).toMillis()),
+                    Long.toString(Duration.ofDays(7).toMillis()),
             TopicConfig.MAX_COMPACTION_LAG_MS_CONFIG, Long.toString(Long.MAX_VALUE));
 
     private JobTopicSettings() {}

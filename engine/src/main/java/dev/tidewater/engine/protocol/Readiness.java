@@ -4,7 +4,7 @@ import dev.tidewater.engine.wire.Case;
 
 /** Whether a worker wants ranges. */
 public enum Readiness {
-    /** Its code is still being compiled. It gets ranges only if the job cannot wait. */
+    /** Its code is still being compiled, or its broadcast tables read. It gets ranges only if the job cannot wait. */
     @Case(1)
     WARMING,
     @Case(2)

@@ -150,6 +150,12 @@ public final class Worker {
         return current != null;
     }
 
+    /** Whether it has yet to read a broadcast table to its end. It is then given ranges only if the job cannot wait. */
+    public boolean isLoadingTables() {
+        WorkerTerm term = current;
+        return term != null && term.isLoadingTables();
+    }
+
     /** Empty between terms. */
     public Optional<TermFigures> figures() {
         return Optional.ofNullable(current).map(WorkerTerm::figures);
@@ -225,7 +231,7 @@ public final class Worker {
         if (farewell != null) {
             return Readiness.STOPPING;
         }
-        return warm.getAsBoolean() ? Readiness.WARM : Readiness.WARMING;
+        return warm.getAsBoolean() && !isLoadingTables() ? Readiness.WARM : Readiness.WARMING;
     }
 
     private WorkerContext context() {

@@ -402,6 +402,10 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         return reports.figures();
     }
 
+    boolean isLoadingTables() {
+        return taskContext.stages().broadcasts().areLoading();
+    }
+
     /** May be called on any thread. */
     CallWatch.Glimpse glimpse() {
         return new CallWatch.Glimpse(

@@ -202,7 +202,8 @@ public final class Node {
             EarlyCollections.start(loop);
         });
         BooleanSupplier warm = () -> drill.map(WarmUp::isWarm).orElse(true);
-        run(() -> warm.getAsBoolean() && monitor.hasJoined(), () -> {
+        AtomicBoolean hasTables = new AtomicBoolean();
+        run(() -> warm.getAsBoolean() && monitor.hasJoined() && hasTables.get(), () -> {
             Worker worker = Worker.start(
                     ports,
                     config.settings(),
@@ -220,6 +221,7 @@ public final class Node {
             CallWatch calls = CallWatchThread.start(worker, config.settings().heartbeatInterval());
             monitor.excuseStalls(calls::hasMovedLately);
             worker.warmWhen(warm);
+            noteOnceLoaded(worker, hasTables);
             shutdown.drainFirst(loop, worker, drainTimeout);
             worker.whenGranted(() -> {
                 if (granted.complete(true)) {
@@ -234,6 +236,15 @@ public final class Node {
         });
         shutdown.nothingToDrain();
         LOG.info("Worker {} has been released, and exits", id);
+    }
+
+    /** A worker stays ready while it reads a table again, as all may do at once. */
+    private void noteOnceLoaded(Worker worker, AtomicBoolean hasTables) {
+        boolean needsNone = config.job().broadcastTables().isEmpty();
+        hasTables.set(needsNone || (worker.hasTerm() && !worker.isLoadingTables()));
+        if (!hasTables.get()) {
+            loop.schedule(config.settings().heartbeatInterval(), () -> noteOnceLoaded(worker, hasTables));
+        }
     }
 
     private List<String> publishedTopics() {

@@ -374,15 +374,16 @@ class BroadcastBacklogTest extends StagedPrices {
     }
 
     @Test
-    void aRangeThatIsBlockedThroughThemAsksOnlyAboutARowThatItHasLost() {
+    void aRangeThatIsBlockedThroughThemAsksOnlyAboutARowThatKafkaHasLostToo() {
         price("steady", "7");
         List.of("needed", "steady", "key").forEach(this::use);
         price("key", "2");
         changeMebibytes(40);
+        only(ROWS).compactByKey();
         price("needed", "9");
         pass(20);
         assertThat(laterResults()).containsExactly(9L, 7L);
-        assertThat(problems().toString()).contains("32 MiB of changes");
+        assertThat(problems().toString()).contains("Kafka has compacted it");
 
         order(new Remedy.OrderJoin(INPUT, JoinOrder.ARRIVAL));
 

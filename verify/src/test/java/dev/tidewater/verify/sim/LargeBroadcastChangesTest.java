@@ -38,10 +38,7 @@ class LargeBroadcastChangesTest {
 
     @Test
     void alsoWhileAllOfItIs() {
-        List<String> problems = problemsAfterRewriting(TABLE_ROWS);
-
-        KnownBug.expectFailure(
-                "WD1", "no longer have its row", () -> assertThat(problems).isEmpty());
+        assertThat(problemsAfterRewriting(TABLE_ROWS)).isEmpty();
     }
 
     @Test
@@ -51,10 +48,26 @@ class LargeBroadcastChangesTest {
 
     @Test
     void alsoIfTheNewWorkerHasALongHistoryToRead() {
-        List<String> problems = problemsAfterAGrowth(300);
+        assertThat(problemsAfterAGrowth(300)).isEmpty();
+    }
 
-        KnownBug.expectFailure(
-                "SX4", "no longer have its row", () -> assertThat(problems).isEmpty());
+    @Test
+    void aGrowthPrefersASpareThatHasReadIt() {
+        StagedLookups job = new StagedLookups(StagedLookups.pricingEvents());
+        job.cluster.kafka().grow(INPUT, 2);
+        IntStream.range(0, 300).forEach(change -> changeALargeRow(job, change));
+        job.start();
+        slowDownNewWorkersBefore(300, job);
+        job.cluster.addWorker("loading");
+        job.pass(2);
+        job.cluster.tap((_, ports) -> ports);
+        job.cluster.addWorker("loaded");
+        job.pass(8);
+
+        job.operator.client().command(new Command.Rescale(2), _ -> {});
+        job.pass(10);
+
+        assertThat(job.busyWorkers()).contains("loaded").doesNotContain("loading");
     }
 
     @Test
@@ -79,7 +92,7 @@ class LargeBroadcastChangesTest {
                 .get(ROWS);
         Duration kept = Duration.ofMillis(Long.parseLong(settings.get("min.compaction.lag.ms")));
 
-        KnownBug.expectFailure("UW4", "1H", () -> assertThat(kept).isGreaterThanOrEqualTo(Duration.ofDays(7)));
+        assertThat(kept).isGreaterThanOrEqualTo(Duration.ofDays(7));
     }
 
     /** The price is the first of the rows, which are written within a fifth of a second. */
@@ -94,6 +107,7 @@ class LargeBroadcastChangesTest {
         job.setThePrice();
         writeRows(job, keys.subList(0, rows), "second");
         job.pass(60);
+        assertThat(job.results()).hasSize(4);
         return job.problems();
     }
 
@@ -112,6 +126,20 @@ class LargeBroadcastChangesTest {
         job.cluster.kafka().grow(INPUT, 2);
         IntStream.range(0, earlierChanges).forEach(change -> changeALargeRow(job, change));
         job.start();
+        slowDownNewWorkersBefore(earlierChanges, job);
+        job.cluster.addWorker("new");
+        job.world.timeline().after(3 * SECONDS, () -> job.operator.client().command(new Command.Rescale(2), _ -> {}));
+        job.rounds(35, () -> {
+            List.of(job.keyIn(0, 2), job.keyIn(1, 2)).forEach(job::use);
+            IntStream.range(0, 20).forEach(change -> changeALargeRow(job, change));
+        });
+        job.pass(90);
+        assertThat(job.busyWorkers()).hasSize(2);
+        StagedLookups.assertNone(job.mispriced(3 + 2 * 35));
+        return job.problems();
+    }
+
+    private static void slowDownNewWorkersBefore(int earlierChanges, StagedLookups job) {
         job.cluster.tap((_, ports) -> LogTap.through(ports, (_, method, arguments) -> {
             if (method.getName().equals("read")
                     && arguments[0] instanceof Partition partition
@@ -122,15 +150,6 @@ class LargeBroadcastChangesTest {
             }
             return method.invoke(ports.log(), arguments);
         }));
-        job.cluster.addWorker("new");
-        job.world.timeline().after(3 * SECONDS, () -> job.operator.client().command(new Command.Rescale(2), _ -> {}));
-        job.rounds(35, () -> {
-            List.of(job.keyIn(0, 2), job.keyIn(1, 2)).forEach(job::use);
-            IntStream.range(0, 20).forEach(change -> changeALargeRow(job, change));
-        });
-        job.pass(90);
-        assertThat(job.busyWorkers()).hasSize(2);
-        return job.problems();
     }
 
     @SuppressWarnings("unchecked")

@@ -122,14 +122,10 @@ class MisleadingControlTest {
     }
 
     @Test
-    void ifItStaysOpenTheLookupGoesOnOrTheStatusNamesIt() {
+    void ifItStaysOpenTheStatusNamesIt() {
         StagedLookups job = afterALookupBesideATransaction(_ -> {});
 
-        KnownBug.expectFailure("PB8b", "why it waits", () -> {
-            if (job.results().size() < 4) {
-                assertThat(job.problems().toString()).as("why it waits").contains("transaction");
-            }
-        });
+        assertThat(job.problems().toString()).as("why it waits").contains("transaction");
     }
 
     /** The schedule goes from one worker to four at 00:02, and a spare hangs just then. */

@@ -51,6 +51,11 @@ public final class BroadcastCopies {
         copies.values().forEach(TableCopy::start);
     }
 
+    /** Whether a range that came here would have to wait until a table has been read. */
+    public boolean areLoading() {
+        return copies.values().stream().anyMatch(TableCopy::isReadingItsHistory);
+    }
+
     /** For a range that begins now. Null if its stage reads no broadcast table. */
     public @Nullable BroadcastGate newGate(Stage<?, ?> stage, long nowNanos) {
         List<TableCopy<?, ?>> read = readBy(stage);

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import java.util.function.Supplier;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 final class DecodedRows<K, V> {
     private final BroadcastTable<K, V> table;
     private final TableHistory<K, V> history;
+    private final VersionChoice.Sources<K, V> sources;
     private final RowIndex<K, V> index;
     private final ReplacedValues<K, V> replaced = new ReplacedValues<>();
     private List<Map.Entry<K, V>> entries = List.of();
@@ -25,7 +27,8 @@ final class DecodedRows<K, V> {
 
     private List<Row<K, V>> earlierRows = List.of();
 
-    DecodedRows(BroadcastTable<K, V> table, TableHistory<K, V> history) {
+    DecodedRows(BroadcastTable<K, V> table, TableHistory<K, V> history, Supplier<DroppedVersions<K, V>> dropped) {
+        this.sources = new VersionChoice.Sources<>(history, dropped);
         this.table = table;
         this.history = history;
         this.index = history.index();
@@ -52,7 +55,7 @@ final class DecodedRows<K, V> {
 
     BroadcastTable.Rows<K, V> asOf(LookupTime time, BroadcastPast.Table recorded, VersionChoice.Asker asker) {
         requireReadableKeys(asker.onRefusal());
-        return chosen(VersionChoice.byStamps(history, time, recorded, asker), asker.onRefusal());
+        return chosen(VersionChoice.byStamps(sources, time, recorded, asker), asker.onRefusal());
     }
 
     /**
@@ -81,7 +84,7 @@ final class DecodedRows<K, V> {
             private BroadcastTable.Rows<K, V> version() {
                 return history.hasChangedSince(ends)
                         ? chosen(
-                                VersionChoice.at(history, history.versionAt(ends, stamped, recorded), time, asker),
+                                VersionChoice.at(sources, ends, stamped, time, recorded, asker),
                                 asker.onRefusal())
                         : latest;
             }

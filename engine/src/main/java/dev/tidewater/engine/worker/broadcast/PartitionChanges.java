@@ -91,8 +91,10 @@ final class PartitionChanges<K, V> {
     private final TreeMap<Place, Change<K, V>> byKey =
             new TreeMap<>(Comparator.comparing(Place::key).thenComparingLong(Place::offset));
 
-    /** Whoever sees a change sees all before it, so each list has only the changes that are earlier than all later ones. */
-    private final Map<Reading, List<Change<K, V>>> byTime = new EnumMap<>(Reading.class);
+    private final Map<Reading, ChangeTimes> byTime = new EnumMap<>(Reading.class);
+
+    /** Whether it stops short of the partition's end. Any key may then have a later record, for which compaction has removed its earlier ones. */
+    private final boolean isPartial;
 
     private ChangeTime lastTime = ChangeTime.LONG_AGO;
     private long start;
@@ -124,8 +126,9 @@ final class PartitionChanges<K, V> {
     private boolean endsWithTombstone;
     private long idleTombstones;
 
-    PartitionChanges() {
-        Stream.of(Reading.values()).forEach(reading -> byTime.put(reading, new ArrayList<>()));
+    PartitionChanges(boolean isPartial) {
+        this.isPartial = isPartial;
+        Stream.of(Reading.values()).forEach(reading -> byTime.put(reading, new ChangeTimes()));
     }
 
     void onGap(long untilOffset) {
@@ -156,12 +159,7 @@ final class PartitionChanges<K, V> {
         Change<K, V> change = new Change<>(row, replaced, lastTime, sureUntil(isUnsure), rows, passedGapEnd);
         inOrder.add(change);
         byKey.put(change.place(), change);
-        byTime.forEach((reading, steps) -> {
-            while (!steps.isEmpty() && steps.getLast().time.millis(reading) >= lastTime.millis(reading)) {
-                steps.removeLast();
-            }
-            steps.add(change);
-        });
+        byTime.forEach((reading, times) -> times.add(row.offset, lastTime.millis(reading)));
         rows = rows.plus(row).minus(replaced);
         endsWithTombstone = row.isTombstone() || (endsWithTombstone && RowCounter.counts(replaced));
         idleTombstones += row.isTombstone() && !RowCounter.counts(replaced) ? 1 : 0;
@@ -190,6 +188,24 @@ final class PartitionChanges<K, V> {
     /** Drops so many that it is seldom needed. */
     void dropOldest() {
         drop(Math.ceilDiv(inOrder.size(), 8));
+    }
+
+    /** The same, but none from an offset on. */
+    void dropOldestBefore(long offset) {
+        drop(Math.min(countBefore(offset), Math.ceilDiv(inOrder.size(), 8)));
+    }
+
+    /** Keeps the times of at most so many of the changes that it has dropped. */
+    void keepTimes(Reading reading, int most) {
+        timesBy(reading).keepAtMost(most, start - 1);
+    }
+
+    boolean hasDropped(long offset) {
+        return offset < start;
+    }
+
+    boolean knowsCutAt(long millis, Reading reading) {
+        return timesBy(reading).knows(millis);
     }
 
     void dropAll() {
@@ -242,16 +258,13 @@ final class PartitionChanges<K, V> {
      * @param isPastRecorded whether that is of an earlier time
      */
     Cut cutAt(long millis, Reading reading, Prefix recorded, boolean isPastRecorded) {
-        List<Change<K, V>> steps = Objects.requireNonNull(byTime.get(reading));
-        int seen = countWhile(steps, change -> change.time.millis(reading) <= millis);
-        long offset =
-                Math.max(seen == 0 ? 0 : steps.get(seen - 1).row.offset + 1, isPastRecorded ? recorded.offset() : 0);
+        long offset = Math.max(timesBy(reading).endAt(millis), isPastRecorded ? recorded.offset() : 0);
         return new Cut(offset, isWholeAt(offset, recorded), false);
     }
 
     /** @param offset may lie beyond the last change, as the marker of a transaction does */
     Cut cutAtOffset(long offset, Prefix recorded, boolean isRecorded) {
-        return new Cut(offset, offset >= end || isWholeAt(offset, recorded), isRecorded);
+        return new Cut(offset, (offset >= end && !isPartial) || isWholeAt(offset, recorded), isRecorded);
     }
 
     /** A time by which the last change before an offset counts as made, however its timestamp is read. */
@@ -294,7 +307,11 @@ final class PartitionChanges<K, V> {
         Optional<Row<K, V>> row = next.isPresent() ? Optional.ofNullable(next.get().replaced) : present;
         boolean mayBeDropped = cut.offset < start
                 && row.map(Point::sameSince).orElse(droppedTombstone).isLeftOutOf(cut, millis);
+        boolean mayBeCompacted = isPartial
+                && !cut.isWhole
+                && row.filter(found -> found.offset >= gapEnd).isEmpty();
         if (mayBeDropped
+                || mayBeCompacted
                 || (!cut.isWhole && next.isPresent() && next.get().sureUntil.isPassedBy(cut, millis))) {
             onLost.run();
         }
@@ -306,7 +323,7 @@ final class PartitionChanges<K, V> {
         if (cut.isWhole) {
             return false;
         }
-        if (cut.offset < start && latestAtStart(present).isLeftOutOf(cut, millis)) {
+        if (isPartial || (cut.offset < start && latestAtStart(present).isLeftOutOf(cut, millis))) {
             return true;
         }
         return inOrder.subList(countBefore(Math.min(cut.offset, unsureEnd)), countBefore(unsureEnd)).stream()
@@ -330,7 +347,8 @@ final class PartitionChanges<K, V> {
     }
 
     private boolean isWholeAt(long offset, Prefix recorded) {
-        return offset >= start && (offset >= unsureEnd || hasAllFrom(offset) || hasAllBetween(recorded, offset));
+        boolean isSure = isPartial ? gapEnd == 0 : offset >= unsureEnd;
+        return offset >= start && (isSure || hasAllFrom(offset) || hasAllBetween(recorded, offset));
     }
 
     private boolean isUnsureOf(@Nullable Row<K, V> replaced, Row<K, V> row) {
@@ -376,7 +394,10 @@ final class PartitionChanges<K, V> {
         }
         dropped.clear();
         latestAtStart = Optional.empty();
-        byTime.values().forEach(steps -> steps.removeIf(change -> change.row.offset < start - 1));
+    }
+
+    private ChangeTimes timesBy(Reading reading) {
+        return Objects.requireNonNull(byTime.get(reading));
     }
 
     private Optional<Change<K, V>> ofKey(Identity key, Map.@Nullable Entry<Place, Change<K, V>> entry) {

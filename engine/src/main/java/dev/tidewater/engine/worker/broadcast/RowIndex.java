@@ -79,6 +79,11 @@ final class RowIndex<K, V> {
         return settledBelow == Keys.HASH_LIMIT;
     }
 
+    /** Whether it has had no need to narrow its hashes in this pass. */
+    boolean takesEveryKey() {
+        return takenBelow == Keys.HASH_LIMIT;
+    }
+
     /** The new partitions have no row that is older than a deletion which it has dropped. */
     void onGrowth() {
         hasOnePartition = false;

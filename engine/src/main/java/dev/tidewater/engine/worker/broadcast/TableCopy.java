@@ -33,11 +33,15 @@ final class TableCopy<K, V> {
     static final long MAX_BYTES = 32 << 20;
 
     /** For the rows, with the tombstones and the older rows that may yet decide what a key's row is. */
-    private static final long MAX_HELD_BYTES = 2 * MAX_BYTES;
+    static final long MAX_HELD_BYTES = 2 * MAX_BYTES;
 
     private static final String TOO_LARGE =
             "its rows take over " + (MAX_BYTES >> 20) + " MiB; delete some, or read it with table(...) and join";
 
+    private static final String READING_AGAIN =
+            "it is being read again from its start, for the rows of a backlog's time. That needs no operator";
+
+    private static final long BRIEF_TRANSACTION_NANOS = Duration.ofSeconds(10).toNanos();
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
 
     /** Each attempt reads the whole topic, on every worker. */
@@ -60,6 +64,10 @@ final class TableCopy<K, V> {
     private Optional<String> objection = Optional.empty();
 
     private long wantedNanos;
+
+    /** The latest time that a range has asked it to cover in vain. */
+    private long neededNanos = Long.MIN_VALUE;
+
     private long lastChangeNanos;
 
     /** Whether a range waits for its readers to reach a cut. */
@@ -93,11 +101,16 @@ final class TableCopy<K, V> {
         if (load != null && load.confirmedNanos >= nanos) {
             return true;
         }
+        neededNanos = Math.max(neededNanos, nanos);
+        confirmUpTo(nanos);
+        return false;
+    }
+
+    private void confirmUpTo(long nanos) {
         wantedNanos = Math.max(wantedNanos, nanos);
         if (load != null) {
             load.confirmIfWanted();
         }
-        return false;
     }
 
     /**
@@ -186,7 +199,12 @@ final class TableCopy<K, V> {
 
     /** Whether it is likely to be shown soon. */
     boolean isLoading() {
-        return !isShown() && problems().findAny().isEmpty();
+        return !isShown() && obstacle().isEmpty();
+    }
+
+    /** Whether time alone will bring it to the end of its topic. */
+    boolean isReadingItsHistory() {
+        return isLoading() && (load == null || load.openTransaction().isEmpty());
     }
 
     boolean hasTopicOf(BroadcastPast.Table recorded) {
@@ -208,7 +226,7 @@ final class TableCopy<K, V> {
         if (!unchecked.contains(recorded)) {
             unchecked.add(recorded);
         }
-        var _ = covers(ports.loop().nanos());
+        confirmUpTo(ports.loop().nanos());
     }
 
     void recallAhead(long aheadMillis) {
@@ -247,13 +265,22 @@ final class TableCopy<K, V> {
 
     Stream<Problem> problems() {
         Optional<Load> current = Optional.ofNullable(load);
-        Optional<Problem> wait = objection
+        Optional<Problem> wait = obstacle().or(() -> current.flatMap(Load::delay).map(this::waitFor));
+        return Stream.concat(wait.stream(), current.flatMap(Load::lingeringRow).stream());
+    }
+
+    private Optional<Problem> obstacle() {
+        Optional<Load> current = Optional.ofNullable(load);
+        return objection
                 .or(describing::problem)
                 .or(() -> current.flatMap(Load::failure))
-                .map(why -> InputProblem.BROADCAST_UNAVAILABLE.of(
-                        table.topic(), "stages that read the broadcast table " + table.topic() + " wait: " + why))
+                .map(this::waitFor)
                 .or(() -> current.flatMap(Load::pendingSchema));
-        return Stream.concat(wait.stream(), current.flatMap(Load::lingeringRow).stream());
+    }
+
+    private Problem waitFor(String why) {
+        return InputProblem.BROADCAST_UNAVAILABLE.of(
+                table.topic(), "stages that read the broadcast table " + table.topic() + " wait: " + why);
     }
 
     /** One pass over the topic. The last goes on to follow it. Answers that come after it has been given up are ignored. */
@@ -266,6 +293,7 @@ final class TableCopy<K, V> {
         /** How far earlier passes have come in each partition. */
         private final long[] passedOffsets;
 
+        private final DroppedVersions<K, V> dropped;
         private final DecodedRows<K, V> decoded;
 
         /** Whether its index has been shown, and has missed no record since. */
@@ -288,11 +316,16 @@ final class TableCopy<K, V> {
             this.history = history;
             this.index = history.index();
             this.passedOffsets = passedOffsets;
-            this.readers = IntStream.range(0, topic.partitions())
-                    .mapToObj(i -> new TableReader<>(table, new Partition(table.topic(), i, topic.id()), ports, this))
-                    .toList();
-            this.decoded = new DecodedRows<>(table, history);
+            this.readers = readersFor(this);
+            this.dropped = new DroppedVersions<>(this, this::readersFor, revived, ports.loop(), wake);
+            this.decoded = new DecodedRows<>(table, history, () -> dropped);
             history.growTo(topic.partitions());
+        }
+
+        private List<TableReader<K, V>> readersFor(TableReader.Owner<K, V> owner) {
+            return IntStream.range(0, topic.partitions())
+                    .mapToObj(i -> new TableReader<>(table, new Partition(table.topic(), i, topic.id()), ports, owner))
+                    .toList();
         }
 
         void start() {
@@ -322,6 +355,22 @@ final class TableCopy<K, V> {
                     .or(() -> readers.stream()
                             .flatMap(reader -> reader.failure().stream())
                             .findFirst());
+        }
+
+        /** Why lookups wait although nothing has failed. */
+        Optional<String> delay() {
+            return openTransaction()
+                    .filter(_ -> neededNanos > confirmedNanos)
+                    .or(() -> Optional.of(READING_AGAIN).filter(_ -> dropped.keepsRangesWaiting()));
+        }
+
+        Optional<String> openTransaction() {
+            return IntStream.range(0, ends.size())
+                    .filter(_ -> ports.loop().nanos() - askedNanos >= BRIEF_TRANSACTION_NANOS)
+                    .filter(i -> readers.get(i).isHeldBack() && readers.get(i).offset() < ends.get(i).end())
+                    .mapToObj(i -> "a producer has a transaction open in its partition %d, at offset %d;".formatted(i, readers.get(i).offset())
+                            + " kafka-transactions.sh finds one that hangs")
+                    .findFirst();
         }
 
         Optional<Problem> pendingSchema() {
@@ -530,7 +579,7 @@ final class TableCopy<K, V> {
                 reload();
             } else {
                 // That bounds the time of a change whose timestamp is wrong.
-                var _ = covers(ports.loop().nanos());
+                confirmUpTo(ports.loop().nanos());
                 checkLater();
             }
         }

@@ -20,15 +20,32 @@ import java.util.stream.Stream;
 final class TableHistory<K, V> {
     static final long MAX_BYTES = 32 << 20;
 
+    /** Of how many dropped changes it keeps the times, at 16 bytes each. Those within one millisecond count as one. */
+    private static final int MAX_TIMES = 1 << 20;
+
+    /** The same for the readings that only an operator's answer or a low feature level needs. */
+    private static final int MAX_OTHER_TIMES = 1 << 16;
+
     private static final int MAX_EARLIER_ENDS = 3;
     private static final Prefix NOTHING = new Prefix(0, 0, 0);
 
     private final RowIndex<K, V> index;
     private final List<PartitionChanges<K, V>> partitions = new ArrayList<>();
     private final Listings<K, V> listings;
+    private final boolean isPartial;
     private boolean hasTakenPasses;
 
     TableHistory(RowIndex<K, V> index) {
+        this(index, false);
+    }
+
+    /** One that stops short of the topic's end, and so knows less of what compaction has taken. It drops changes only in {@link #dropBefore}. */
+    static <K, V> TableHistory<K, V> partial(RowIndex<K, V> index) {
+        return new TableHistory<>(index, true);
+    }
+
+    private TableHistory(RowIndex<K, V> index, boolean isPartial) {
+        this.isPartial = isPartial;
         this.index = index;
         this.listings = new Listings<>(index, partitions);
     }
@@ -39,7 +56,7 @@ final class TableHistory<K, V> {
 
     void growTo(int count) {
         while (partitions.size() < count) {
-            partitions.add(new PartitionChanges<>());
+            partitions.add(new PartitionChanges<>(isPartial));
             listings.clear();
         }
     }
@@ -59,11 +76,45 @@ final class TableHistory<K, V> {
     }
 
     private void makeRoom() {
-        while (partitions.stream().mapToLong(PartitionChanges::bytes).sum() > MAX_BYTES) {
-            Collections.max(partitions, Comparator.comparingLong(PartitionChanges::bytes))
-                    .dropOldest();
-            listings.clear();
+        while (!isPartial && bytes() > MAX_BYTES) {
+            PartitionChanges<K, V> largest = Collections.max(partitions, Comparator.comparingLong(PartitionChanges::bytes));
+            largest.dropOldest();
+            onDropped(largest);
         }
+    }
+
+    /** Drops changes that lie before these offsets, until there are none or the rest take no more than so many bytes. */
+    void dropBefore(List<Long> offsets, long mostBytes) {
+        long before = Long.MAX_VALUE;
+        while (bytes() > mostBytes && bytes() < before) {
+            before = bytes();
+            for (int i = 0; i < partitions.size(); i++) {
+                partitions.get(i).dropOldestBefore(offsets.get(i));
+                onDropped(partitions.get(i));
+            }
+        }
+    }
+
+    private void onDropped(PartitionChanges<K, V> partition) {
+        listings.clear();
+        for (Reading reading : Reading.values()) {
+            int most = reading == Reading.EARLIEST ? MAX_TIMES : MAX_OTHER_TIMES;
+            partition.keepTimes(reading, isPartial ? 0 : most / partitions.size());
+        }
+    }
+
+    long bytes() {
+        return partitions.stream().mapToLong(PartitionChanges::bytes).sum();
+    }
+
+    /** Whether it has dropped a change that a version lacks. */
+    boolean hasDropped(List<Long> offsets) {
+        return IntStream.range(0, offsets.size()).anyMatch(i -> partitions.get(i).hasDropped(offsets.get(i)));
+    }
+
+    /** If not, the version that it gives for that time may be too early. It has dropped that one, and so still finds no wrong row in it. */
+    boolean knowsVersionAt(long millis, Reading reading) {
+        return partitions.stream().allMatch(partition -> partition.knowsCutAt(millis, reading));
     }
 
     void onGap(int partition, long untilOffset) {
@@ -172,6 +223,10 @@ final class TableHistory<K, V> {
         return cuts;
     }
 
+    List<Cut> versionAt(List<Long> offsets, BroadcastPast.Table recorded) {
+        return versionAt(new TableCut.Table(recorded.topic(), recorded.topicId(), offsets), Optional.empty(), recorded);
+    }
+
     /** Where each partition ended at a time of day. A change whose time is in doubt counts. */
     List<Long> endsAt(long millis, Optional<BroadcastPast.Table> recorded) {
         return recorded.map(known -> versionAt(millis, Reading.EARLIEST, known).stream())
@@ -183,6 +238,10 @@ final class TableHistory<K, V> {
     /** Just after the last change of each partition. */
     List<Long> ends() {
         return partitions.stream().map(each -> each.latest().offset()).toList();
+    }
+
+    long endOf(int partition) {
+        return partitions.get(partition).latest().offset();
     }
 
     boolean hasChangedSince(TableCut.Table ends) {
@@ -201,6 +260,13 @@ final class TableHistory<K, V> {
             latest = Math.max(latest, partitions.get(i).millisBefore(ends.endOf(i)));
         }
         return latest;
+    }
+
+    /** A count can be checked only while the changes around it are kept. */
+    void recall(BroadcastPast.Table recorded) {
+        for (int i = 0; i < partitions.size(); i++) {
+            var _ = recall(i, recorded);
+        }
     }
 
     /** Tells a partition of the counts that a range has recorded, and returns that of the range's own version. */
@@ -232,7 +298,7 @@ final class TableHistory<K, V> {
         for (int i = 0; i < version.size(); i++) {
             PartitionChanges<K, V> partition = partitions.get(i);
             Optional<Row<K, V>> row = index.findIn(i, key);
-            if (partition.hasChangedSince(version.get(i))) {
+            if (isPartial || partition.hasChangedSince(version.get(i))) {
                 row = partition.find(key, row, version.get(i), millis, onLost);
             }
             if (winner.isPresent()

@@ -30,6 +30,11 @@ final class TableReader<K, V> {
         /** Once it is not, the reader stops. */
         boolean isCurrent();
 
+        /** If not, the reader pauses until {@link TableReader#resume}. */
+        default boolean wantsMoreOf(int partition) {
+            return true;
+        }
+
         /** The reader waits before a row for as long as there is one. */
         Optional<UnknownSchemaException> pendingSchemaOf(Row<K, V> row);
 
@@ -54,6 +59,8 @@ final class TableReader<K, V> {
     private final Backoff backoff;
     private long offset;
     private boolean hasMetGaps;
+    private boolean isPaused;
+    private boolean isHeldBack;
     private long heardMillis;
 
     /** Where the partition ended at the first read, and which leader served that. */
@@ -84,6 +91,11 @@ final class TableReader<K, V> {
         return hasMetGaps;
     }
 
+    /** Whether its last read gave nothing. Short of the partition's end, that shows an open transaction. */
+    boolean isHeldBack() {
+        return isHeldBack;
+    }
+
     Optional<String> failure() {
         return backoff.problem();
     }
@@ -98,6 +110,13 @@ final class TableReader<K, V> {
                 onAnswer(result);
             }
         });
+    }
+
+    void resume() {
+        if (isPaused && owner.isCurrent() && owner.wantsMoreOf(partition.index())) {
+            isPaused = false;
+            read();
+        }
     }
 
     private void onAnswer(Result<Records> result) {
@@ -115,6 +134,7 @@ final class TableReader<K, V> {
             case Result.Ok<Records>(Records records) when mayLackOldTombstones(records) -> owner.reload();
             case Result.Ok<Records>(Records records) -> {
                 backoff.succeeded();
+                isHeldBack = records.nextOffset() == offset;
                 if (offset == 0) {
                     firstEnd = records.endOffset();
                     firstEpoch = records.servingEpoch();
@@ -145,9 +165,8 @@ final class TableReader<K, V> {
             }
         }
         moveTo(records.nextOffset());
-        if (owner.isCurrent()) {
-            read();
-        }
+        isPaused = true;
+        resume();
     }
 
     private boolean passOnOrWait(Records records, int index) {

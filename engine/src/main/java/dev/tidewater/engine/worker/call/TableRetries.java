@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.engine.worker.broadcast.AwaitsRowsException;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.worker.broadcast.CallLookups;
 import dev.tidewater.engine.worker.join.JoinOrderException;
@@ -48,7 +49,7 @@ final class TableRetries {
                 && lookups.mayHaveSeenEarlierRows()
                 && !isAbandoned.getAsBoolean()
                 && !hasServiceFailed.getAsBoolean()
-                && !(why instanceof JoinOrderException || why instanceof UnknownSchemaException);
+                && !(why instanceof JoinOrderException || why instanceof AwaitsRowsException || why instanceof UnknownSchemaException);
     }
 
     private Outcome attemptWith(boolean latestRows) {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.worker.broadcast.AwaitsRowsException;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.UnknownSchemaException;
@@ -61,6 +62,7 @@ final class FailurePolicy {
     private final PartitionParts parts;
     private final OutputSchemas outputSchemas;
     private final Blockage blockage;
+    private @Nullable AwaitsRowsException awaitedRows;
 
     FailurePolicy(
             TaskContext taskContext,
@@ -96,9 +98,13 @@ final class FailurePolicy {
         return blockage.isBlocked();
     }
 
-    /** Holds the range while it is too soon to try the call that blocks it again. */
+    /** Holds the range while it is too soon to try the call that blocks it again, or whose broadcast rows are being read again. */
     @Nullable
     Wait waitsForRetry() {
+        if (awaitedRows != null && !awaitedRows.isOver()) {
+            return Wait.TABLE;
+        }
+        awaitedRows = null;
         return blockage.isResting() ? Wait.CALL : null;
     }
 
@@ -157,6 +163,7 @@ final class FailurePolicy {
         return switch (error) {
             case UnknownSchemaException unknown -> onUnknownSchema(unknown, records(), input.headIndex());
             case JoinOrderException question -> ask(question, siteOfHead());
+            case AwaitsRowsException rows -> await(rows);
             default -> block(siteOfHead(), "the function threw " + error, error);
         };
     }
@@ -211,6 +218,9 @@ final class FailurePolicy {
         if (error instanceof JoinOrderException question) {
             return ask(question, site);
         }
+        if (error instanceof AwaitsRowsException rows) {
+            return await(rows);
+        }
         Optional<Timer> found = TimerSuccessor.afterSearch(due.timer(), stage);
         if (found.isPresent()) {
             effects.replaceTimer(key, due, found);
@@ -260,6 +270,13 @@ final class FailurePolicy {
         window.onBlocked();
         // With no problem, it is tried again at the next tick.
         verdicts.problemOf(unknown, records, index).ifPresent(problem -> blockage.block(siteOfHead(), problem, null));
+        return false;
+    }
+
+    private boolean await(AwaitsRowsException rows) {
+        window.onBlocked();
+        awaitedRows = rows;
+        taskContext.wake().run();
         return false;
     }
 

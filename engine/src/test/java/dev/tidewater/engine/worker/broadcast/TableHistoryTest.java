@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker.broadcast;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Assertions;
 import com.sun.management.ThreadMXBean;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Codecs;
@@ -24,7 +25,7 @@ class TableHistoryTest {
 
     private final RowIndex<String, String> index = new RowIndex<>(2, 64 << 20);
     private final TableHistory<String, String> history = new TableHistory<>(index);
-    private final DecodedRows<String, String> decoded = new DecodedRows<>(TABLE, history);
+    private final DecodedRows<String, String> decoded = new DecodedRows<>(TABLE, history, Assertions::fail);
     private final BroadcastPast.Table recorded = history.recordAt("table", TopicId.UNKNOWN, 0, true);
     private long nowMillis;
 
