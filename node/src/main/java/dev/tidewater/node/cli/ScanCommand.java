@@ -7,9 +7,6 @@ import dev.tidewater.node.remote.Query;
 import dev.tidewater.node.remote.RemoteJob;
 import dev.tidewater.node.remote.UnavailableException;
 import dev.tidewater.node.state.ScanLines;
-import java.io.BufferedOutputStream;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -55,8 +52,7 @@ final class ScanCommand implements Runnable {
     @Override
     public void run() {
         RemoteJob job = target.job();
-        // Unlike System.out, this says when its reader has gone or its disk is full.
-        try (OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out))) {
+        try (OutputStream out = TerminalSafeJson.standardOutput()) {
             Optional<String> next = Optional.ofNullable(cursor);
             do {
                 next = ScanLines.write(pageAt(job, next), out);
@@ -67,16 +63,19 @@ final class ScanCommand implements Runnable {
         }
     }
 
-    private byte[] pageAt(RemoteJob job, Optional<String> position) {
-        Query query = new Query()
+    private Query query() {
+        return new Query()
                 .with("name", state)
                 .with("stage", stage)
                 .with("prefix", prefix)
                 .with("versions", showsVersions)
-                .with("limit", Selection.MAX_CELLS)
-                .with("cursor", position.orElse(null));
+                .with("limit", Selection.MAX_CELLS);
+    }
+
+    private byte[] pageAt(RemoteJob job, Optional<String> position) {
         try {
-            return Poll.whileUnavailable(position.isPresent() ? PATIENCE : Duration.ZERO, () -> job.scan(query));
+            return Poll.whileUnavailable(
+                    position.isPresent() ? PATIENCE : Duration.ZERO, () -> job.scan(query(), position));
         } catch (UnavailableException e) {
             throw new UnavailableException(e.getMessage()
                     + position.map(at -> "; the scan is incomplete, and goes on with --cursor " + at)
