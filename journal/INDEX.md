@@ -115,6 +115,7 @@
 - [Planted bugs](decisions/planted-bugs.md)
 - [The quarter hour, at 10 GB a worker](decisions/quarter-hour.md)
 - [Deleting a range of entries in one write](decisions/range-deletions.md)
+- [Reading a broadcast table's dropped versions again](decisions/reading-dropped-versions-again.md)
 - [A grown range takes its records in the order of their cuts](decisions/reading-in-the-order-of-cuts.md)
 - [Reading the store as an object store](decisions/reading-the-store.md)
 - [Reads that never go back in time](decisions/reads.md)

@@ -11,6 +11,8 @@ Two more shapes were found in an outside test of 809701207, and are mended. `Sav
 - **The flow that looks up is the table of a `join`** (FC2). Each savepoint had 5 to 20 of these records. New code lost 20 results, and the way back wrote 10 twice. The common turn left every table's source running, as a drain needs. A savepoint keeps a join's events in its state, so it now limits that source too, unless a lookup follows the join.
 - **The leader changes in `savepoint take --stop`** (FC5). The limit ended with the leader, so a second input ran on past the stopped one, and 168 such records were saved. The limit is now logged with the stop, before any stage stops, and binds every later owner. The test then showed that a new leader's first request can overtake its first assignment, which ends the attempt. So a savepoint goes without the common turn only after two failures in a row. With a partition far behind, it now begins two and a half timeouts late instead of one.
 
+A source that moves during the cut loses the limit too. If its checkpoint lies beyond the turn and records are held, the cut is made again. A stop fails then, which takes a move just before the limit is logged.
+
 A job that starts from the savepoint or from its export finishes them, with the rows of their own time. But the export's counts lack them. And new code that has moved an output between their sender and their stage would write it twice for them, or not at all. To avoid both, take the savepoint while no partition lags. An export has such records if it has the state `join.turns.records`.
 
 | option | why it was not built |

@@ -1,7 +1,9 @@
 // Two ranges send to one key of a stage that looks at a broadcast table, while the job's graph is changed. A cut is the number of changes
 // that a record sees, and is also when its turn is due. The leader brings both senders to one turn, stops them, and flushes the receiver.
 // Each of a sender's records has a later cut than the one before.
-// The limit on the senders is not logged, so a new owner has none. Below level 4, or behind a blocked sender, the leader only flushes.
+// The limit on the senders is not logged, so a new owner has none, and it lapses unless the leader renews it. One fault stands for both.
+// A savepoint that stops the job flushes nothing. It logs the limit, and fails if a sender had passed that already.
+// Below level 4, or behind a blocked sender, the leader only flushes.
 
 mtype = {
     flushAll,       // without it: wholeGraph
@@ -9,6 +11,7 @@ mtype = {
     highestOfAll,   // without it: finishes
     limitSenders,   // without it: noNeedlessCallOff
     checkClosing,   // without it: ownRow
+    logLimit,       // without it: savesNoneHeld
     liftLimit       // without it: finishes
 }
 
@@ -22,7 +25,7 @@ mtype = {
 #define RECORD 0
 #define PROGRESS 1
 
-bool wholeGraph = true, ownRow = true, noNeedlessCallOff = true, finishes = true;
+bool wholeGraph = true, ownRow = true, noNeedlessCallOff = true, savesNoneHeld = true, finishes = true;
 
 byte cut[ALL];
 bool stopped, changed, flushing, hasMoved, gaveUp, onlyFlushes;
@@ -30,6 +33,7 @@ bool stopped, changed, flushing, hasMoved, gaveUp, onlyFlushes;
 // A sender's checkpoint, and what only its owner knows.
 byte position[2], highest[2];
 byte limit[2] = NEVER, progressSent[2];
+byte loggedLimit = NEVER;
 
 chan topic = [1] of { bit, bit, byte };
 
@@ -39,7 +43,8 @@ byte progress[2];
 
 #define at(sender, index) ((sender) * RECORDS + (index))
 #define headDue(sender) (position[sender] < RECORDS -> cut[at(sender, position[sender])] : LAST_CUT + 1)
-#define reached(sender) lesser(headDue(sender), limit[sender] + 1)
+#define limitOf(sender) lesser(limit[sender], loggedLimit)
+#define reached(sender) lesser(headDue(sender), limitOf(sender) + 1)
 #define lowestProgress lesser(progress[0], progress[1])
 #define dueIfHeld(r) (member(r, held) -> cut[r] : NEVER)
 #define firstDue lesser(lesser(dueIfHeld(0), dueIfHeld(1)), lesser(dueIfHeld(2), dueIfHeld(3)))
@@ -49,7 +54,7 @@ byte progress[2];
 proctype source(bit me) {
 end:
     do
-    :: d_step { !stopped && position[me] < RECORDS && headDue(me) <= limit[me] && nfull(topic) ->
+    :: d_step { !stopped && position[me] < RECORDS && headDue(me) <= limitOf(me) && nfull(topic) ->
         topic ! RECORD, me, at(me, position[me]);
         sentByOldGraph = sentByOldGraph | (changed -> 0 : bitOf(at(me, position[me])));
         highest[me] = headDue(me);
@@ -103,6 +108,7 @@ inline setLimit(sender, turn) {
 
 proctype leader() {
     byte turn;
+    bool fails;
     if
     :: onlyFlushes = true; stopped = true; goto flush
     :: skip
@@ -114,7 +120,17 @@ again:
     setLimit(0, turn);
     setLimit(1, turn);
     (hasPassed(turn) || !has(awaitTurn));
-    stopped = true;
+    if
+    :: d_step { loggedLimit = (has(logLimit) -> turn : NEVER); fails = greater(highest[0], highest[1]) > turn; turn = 0 };
+        stopped = true;
+        // The job then goes on, as a restored one would.
+        d_step { empty(topic) && !heldIsDue ->
+            promise(savesNoneHeld, held == 0 || fails);
+            stopped = false; gaveUp = true; fails = false; loggedLimit = NEVER; limit[0] = NEVER; limit[1] = NEVER
+        };
+        goto end
+    :: stopped = true
+    fi;
     if
     :: has(checkClosing) && greater(highest[0], highest[1]) > turn ->
         d_step {

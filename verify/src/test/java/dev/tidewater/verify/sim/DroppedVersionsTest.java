@@ -3,15 +3,15 @@ package dev.tidewater.verify.sim;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.port.Records;
-import java.util.function.Consumer;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.verify.sim.cluster.Machine;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

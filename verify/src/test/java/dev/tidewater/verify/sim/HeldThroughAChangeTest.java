@@ -15,7 +15,6 @@ import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.starts.InputStarts;
-import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Records;
@@ -27,8 +26,6 @@ import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
-import dev.tidewater.verify.sim.cluster.Machine;
-import dev.tidewater.verify.sim.ports.SimLoop;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,7 +115,7 @@ class HeldThroughAChangeTest {
 
     @Test
     void ifItHasLostItsLimitTheChangeIsCalledOff() {
-        Runnable mend = partWaysBeforeTheStop(this::liftLimits);
+        Runnable mend = partWaysBeforeTheStop(() -> job.liftLimitOf(calls.getLast()));
 
         job.world.timeline().runFor(5 * SECONDS);
         assertThat(job.hasChanged()).isFalse();
@@ -244,19 +241,6 @@ class HeldThroughAChangeTest {
         job.world.timeline().runFor(500 * MILLIS);
         losesStops = false;
         return mend;
-    }
-
-    /** As a move of the sources would. */
-    private void liftLimits() {
-        Message.Call last = calls.getLast();
-        Request resume = new Request.Resume(((Request.ReachTurn) last.request()).attempt());
-        Network network = job.cluster.bind(new SimLoop(job.world, "stranger"));
-        byte[] call =
-                Message.FORMAT.encode(new Message.Call(1, network.address(), last.instance(), resume, last.sender()));
-        for (Machine worker : job.cluster.workers()) {
-            // The dice decide on which of these two ports it listens.
-            List.of(0, worker.lives()).forEach(port -> network.send(worker.address(port), Network.Lane.URGENT, call));
-        }
     }
 
     private boolean passes(Message message) {

@@ -18,6 +18,7 @@ import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.verify.sim.cluster.Machine;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,7 @@ class SavepointAtACommonTurnTest {
             new BroadcastTable<>("rates", Codecs.STRING, Codecs.STRING);
     private static final long TIMEOUT_NANOS = Settings.DEFAULTS.failureTimeout().toNanos();
 
+    private final List<Message.Call> turnCalls = new ArrayList<>();
     private StagedChange job;
     private int trips;
     private Predicate<Message> isLost = _ -> false;
@@ -47,6 +49,17 @@ class SavepointAtACommonTurnTest {
         job.world.timeline().runFor(TIMEOUT_NANOS / 2);
 
         assertThat(job.bills.size()).isGreaterThan(before);
+    }
+
+    @Test
+    void aCutIsMadeAgainIfTheSourcesHaveLostTheirLimit() throws IOException {
+        start(twoInputs());
+        saveUntil(
+                false, message -> message instanceof Message.Call call && call.request() instanceof Request.RenewLimit);
+
+        job.liftLimitOf(turnCalls.getLast());
+
+        assertThat(savedRangesThatHoldRecords()).isZero();
     }
 
     @ParameterizedTest
@@ -127,6 +140,9 @@ class SavepointAtACommonTurnTest {
     }
 
     private boolean passes(Message message) {
+        if (message instanceof Message.Call call && call.request() instanceof Request.ReachTurn) {
+            turnCalls.add(call);
+        }
         boolean loses = isLost.test(message);
         hasLostOne |= loses;
         return !loses;

@@ -7,9 +7,12 @@ import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.problem.UpgradeProblem;
 import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
@@ -18,6 +21,7 @@ import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
+import dev.tidewater.verify.sim.ports.SimLoop;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
@@ -114,6 +118,18 @@ final class StagedChange {
                 .partitions(topic)
                 .get(Keys.partition(scenario.partitioner(), bytes, 0, bytes.length, partitions))
                 .produce(List.of(entry), world.timeline().wallMillis(), 0);
+    }
+
+    /** Ends the limit that a request for a common turn has set, as a move of the sources would. */
+    void liftLimitOf(Message.Call last) {
+        Request resume = new Request.Resume(((Request.ReachTurn) last.request()).attempt());
+        Network network = cluster.bind(new SimLoop(world, "stranger"));
+        byte[] call =
+                Message.FORMAT.encode(new Message.Call(1, network.address(), last.instance(), resume, last.sender()));
+        for (Machine worker : cluster.workers()) {
+            // The dice decide on which of these two ports it listens.
+            List.of(0, worker.lives()).forEach(port -> network.send(worker.address(port), Network.Lane.URGENT, call));
+        }
     }
 
     void awaitProblem(UpgradeProblem code, String words) {

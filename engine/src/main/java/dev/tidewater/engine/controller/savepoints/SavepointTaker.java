@@ -23,6 +23,7 @@ import dev.tidewater.engine.protocol.Until;
 import dev.tidewater.engine.protocol.problem.JobProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.store.StoreGuard;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.FilePool;
@@ -164,6 +165,7 @@ public final class SavepointTaker {
         }
         LOG.info("Taking savepoint {}", id);
         cutProblem = "";
+        commonTurn = Optional.empty();
         context.decisions()
                 .decide(new ControlEvent.SaveBegun(
                         id, label, context.ports().loop().wallMillis(), nextSequence()));
@@ -237,7 +239,7 @@ public final class SavepointTaker {
             }
             return;
         }
-        Runnable cut = () -> Cut.make(context, heartbeats, cutTimeout(), unlessFailed(id, this::onCut));
+        Runnable cut = () -> Cut.make(context, heartbeats, cutTimeout(), unlessFailed(id, parts -> onCut(id, parts)));
         if (context.job().stages().stream().noneMatch(Stage::isInternal)) {
             cut.run();
             return;
@@ -270,7 +272,7 @@ public final class SavepointTaker {
             }
             failure.ifPresent(
                     why -> LOG.info("Savepoint {} may have records that wait for their turns, since {}", id, why));
-            commonTurn = Optional.of(turn);
+            commonTurn = Optional.of(turn).filter(_ -> failure.isEmpty());
             cut.run();
         });
     }
@@ -298,7 +300,7 @@ public final class SavepointTaker {
         SavepointId id = stop.savepoint();
         Cut.upTo(stop, context, heartbeats, cutTimeout(), unlessFailed(id, parts -> {
             if (stop.stages() == state.layout().inputs().size()) {
-                onCut(parts);
+                onCut(id, parts);
             } else {
                 context.decisions().decide(new ControlEvent.StopChanged(stop.withNextStage()));
                 context.decisions().whenDurable(() -> state.savingUnderWay(id).ifPresent(this::carryOn));
@@ -344,11 +346,30 @@ public final class SavepointTaker {
         return needed.compareTo(usual) > 0 ? needed.multipliedBy(Math.max(1, pauses)) : usual;
     }
 
-    private void onCut(List<Checkpoint> parts) {
+    private void onCut(SavepointId id, List<Checkpoint> parts) {
+        if (hasLostItsLimit(parts)) {
+            String why = "a range went on to a later version of a broadcast table while the others were being cut";
+            if (state.stopAt(id).isPresent()) {
+                end(Optional.of(why + ". Try again"));
+            } else {
+                retry(id, why);
+            }
+            return;
+        }
         commonTurn.ifPresent(CommonTurn::release);
         context.decisions()
                 .decide(new ControlEvent.SaveCut(state.provenance().writers().size(), parts));
         carryOn(state.savings().getLast());
+    }
+
+    /** As a source does that moves just then. */
+    private boolean hasLostItsLimit(List<Checkpoint> parts) {
+        return commonTurn
+                        .filter(turn -> parts.stream().anyMatch(turn::isExceededBy))
+                        .isPresent()
+                && parts.stream()
+                        .flatMap(part -> part.broadcastPast().stream())
+                        .anyMatch(BroadcastPast::mayHoldRecords);
     }
 
     private Consumer<Result<List<Checkpoint>>> unlessFailed(SavepointId id, Consumer<List<Checkpoint>> then) {

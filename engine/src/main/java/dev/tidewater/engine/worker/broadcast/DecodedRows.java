@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.broadcast;
 
-import java.util.function.Supplier;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** What a call sees of a {@link TableHistory}. A row that cannot be read refuses the call, and is never the fault of the call's event. */
 final class DecodedRows<K, V> {
@@ -83,9 +83,7 @@ final class DecodedRows<K, V> {
 
             private BroadcastTable.Rows<K, V> version() {
                 return history.hasChangedSince(ends)
-                        ? chosen(
-                                VersionChoice.at(sources, ends, stamped, time, recorded, asker),
-                                asker.onRefusal())
+                        ? chosen(VersionChoice.at(sources, ends, stamped, time, recorded, asker), asker.onRefusal())
                         : latest;
             }
         };

@@ -265,7 +265,8 @@ final class TableCopy<K, V> {
 
     Stream<Problem> problems() {
         Optional<Load> current = Optional.ofNullable(load);
-        Optional<Problem> wait = obstacle().or(() -> current.flatMap(Load::delay).map(this::waitFor));
+        Optional<Problem> wait =
+                obstacle().or(() -> current.flatMap(Load::delay).map(this::waitFor));
         return Stream.concat(wait.stream(), current.flatMap(Load::lingeringRow).stream());
     }
 
@@ -367,8 +368,10 @@ final class TableCopy<K, V> {
         Optional<String> openTransaction() {
             return IntStream.range(0, ends.size())
                     .filter(_ -> ports.loop().nanos() - askedNanos >= BRIEF_TRANSACTION_NANOS)
-                    .filter(i -> readers.get(i).isHeldBack() && readers.get(i).offset() < ends.get(i).end())
-                    .mapToObj(i -> "a producer has a transaction open in its partition %d, at offset %d;".formatted(i, readers.get(i).offset())
+                    .filter(i -> readers.get(i).isHeldBack()
+                            && readers.get(i).offset() < ends.get(i).end())
+                    .mapToObj(i -> "a producer has a transaction open in its partition %d, at offset %d;"
+                                    .formatted(i, readers.get(i).offset())
                             + " kafka-transactions.sh finds one that hangs")
                     .findFirst();
         }

@@ -77,7 +77,8 @@ final class TableHistory<K, V> {
 
     private void makeRoom() {
         while (!isPartial && bytes() > MAX_BYTES) {
-            PartitionChanges<K, V> largest = Collections.max(partitions, Comparator.comparingLong(PartitionChanges::bytes));
+            PartitionChanges<K, V> largest =
+                    Collections.max(partitions, Comparator.comparingLong(PartitionChanges::bytes));
             largest.dropOldest();
             onDropped(largest);
         }
@@ -109,7 +110,8 @@ final class TableHistory<K, V> {
 
     /** Whether it has dropped a change that a version lacks. */
     boolean hasDropped(List<Long> offsets) {
-        return IntStream.range(0, offsets.size()).anyMatch(i -> partitions.get(i).hasDropped(offsets.get(i)));
+        return IntStream.range(0, offsets.size())
+                .anyMatch(i -> partitions.get(i).hasDropped(offsets.get(i)));
     }
 
     /** If not, the version that it gives for that time may be too early. It has dropped that one, and so still finds no wrong row in it. */

@@ -1,18 +1,18 @@
 package dev.tidewater.engine.worker.broadcast;
 
-import java.util.function.Supplier;
-import dev.tidewater.engine.worker.broadcast.DroppedVersions.Wanted;
-import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.worker.broadcast.ChangeTime.Reading;
+import dev.tidewater.engine.worker.broadcast.DroppedVersions.Wanted;
 import dev.tidewater.engine.worker.broadcast.PartitionChanges.Cut;
 import dev.tidewater.engine.worker.join.JoinOrderException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The earliest and the latest version of a table that a call in a backlog may need. It asks an operator if they give that call different rows. */
@@ -80,7 +80,8 @@ final class VersionChoice<K, V> {
             Asker asker) {
         List<Cut> version = sources.history.versionAt(ends, stamped, recorded);
         boolean isKnown = stamped.isEmpty() || sources.history.knowsVersionAt(time.millis(), Reading.EARLIEST);
-        return new VersionChoice<>(sources, time, asker, version, version, isKnown ? Optional.of(recorded) : Optional.empty());
+        return new VersionChoice<>(
+                sources, time, asker, version, version, isKnown ? Optional.of(recorded) : Optional.empty());
     }
 
     static <K, V> VersionChoice<K, V> byStamps(
@@ -95,7 +96,8 @@ final class VersionChoice<K, V> {
                 ? earliest
                 : sources.history.versionAt(time.untilMillis(), Reading.EARLIEST, recorded);
         boolean isKnown = latest.equals(earliest) && sources.history.knowsVersionAt(time.millis(), reading);
-        return new VersionChoice<>(sources, time, asker, earliest, latest, isKnown ? Optional.of(recorded) : Optional.empty());
+        return new VersionChoice<>(
+                sources, time, asker, earliest, latest, isKnown ? Optional.of(recorded) : Optional.empty());
     }
 
     Optional<Row<K, V>> find(Row.Identity key) {
@@ -127,7 +129,8 @@ final class VersionChoice<K, V> {
     }
 
     private RuntimeException awaitReadingOf(Wanted wanted) {
-        RuntimeException wait = new AwaitsRowsException(asker.topic, () -> dropped.get().await(wanted));
+        RuntimeException wait =
+                new AwaitsRowsException(asker.topic, () -> dropped.get().await(wanted));
         asker.onRefusal.accept(wait);
         return wait;
     }

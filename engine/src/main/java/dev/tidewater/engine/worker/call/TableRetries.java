@@ -1,7 +1,7 @@
 package dev.tidewater.engine.worker.call;
 
-import dev.tidewater.engine.worker.broadcast.AwaitsRowsException;
 import dev.tidewater.api.UnknownSchemaException;
+import dev.tidewater.engine.worker.broadcast.AwaitsRowsException;
 import dev.tidewater.engine.worker.broadcast.CallLookups;
 import dev.tidewater.engine.worker.join.JoinOrderException;
 import java.util.function.BooleanSupplier;
@@ -49,7 +49,9 @@ final class TableRetries {
                 && lookups.mayHaveSeenEarlierRows()
                 && !isAbandoned.getAsBoolean()
                 && !hasServiceFailed.getAsBoolean()
-                && !(why instanceof JoinOrderException || why instanceof AwaitsRowsException || why instanceof UnknownSchemaException);
+                && !(why instanceof JoinOrderException
+                        || why instanceof AwaitsRowsException
+                        || why instanceof UnknownSchemaException);
     }
 
     private Outcome attemptWith(boolean latestRows) {

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.worker.broadcast.AwaitsRowsException;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.UnknownSchemaException;
@@ -15,6 +14,7 @@ import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.worker.broadcast.AwaitsRowsException;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.commit.DeadLetterWriter;
 import dev.tidewater.engine.worker.input.InputBatch;

@@ -2,7 +2,6 @@ package dev.tidewater.engine.worker.broadcast;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Assertions;
 import com.sun.management.ThreadMXBean;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Codecs;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
