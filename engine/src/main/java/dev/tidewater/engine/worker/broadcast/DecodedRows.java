@@ -10,11 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** What a call sees of a {@link TableHistory}. A row that cannot be read refuses the call, and is never the fault of the call's event. */
 final class DecodedRows<K, V> {
     private final BroadcastTable<K, V> table;
     private final TableHistory<K, V> history;
+    private final VersionChoice.Sources<K, V> sources;
     private final RowIndex<K, V> index;
     private final ReplacedValues<K, V> replaced = new ReplacedValues<>();
     private List<Map.Entry<K, V>> entries = List.of();
@@ -25,7 +27,8 @@ final class DecodedRows<K, V> {
 
     private List<Row<K, V>> earlierRows = List.of();
 
-    DecodedRows(BroadcastTable<K, V> table, TableHistory<K, V> history) {
+    DecodedRows(BroadcastTable<K, V> table, TableHistory<K, V> history, Supplier<DroppedVersions<K, V>> dropped) {
+        this.sources = new VersionChoice.Sources<>(history, dropped);
         this.table = table;
         this.history = history;
         this.index = history.index();
@@ -52,7 +55,7 @@ final class DecodedRows<K, V> {
 
     BroadcastTable.Rows<K, V> asOf(LookupTime time, BroadcastPast.Table recorded, VersionChoice.Asker asker) {
         requireReadableKeys(asker.onRefusal());
-        return chosen(VersionChoice.byStamps(history, time, recorded, asker), asker.onRefusal());
+        return chosen(VersionChoice.byStamps(sources, time, recorded, asker), asker.onRefusal());
     }
 
     /**
@@ -80,9 +83,7 @@ final class DecodedRows<K, V> {
 
             private BroadcastTable.Rows<K, V> version() {
                 return history.hasChangedSince(ends)
-                        ? chosen(
-                                VersionChoice.at(history, history.versionAt(ends, stamped, recorded), time, asker),
-                                asker.onRefusal())
+                        ? chosen(VersionChoice.at(sources, ends, stamped, time, recorded, asker), asker.onRefusal())
                         : latest;
             }
         };

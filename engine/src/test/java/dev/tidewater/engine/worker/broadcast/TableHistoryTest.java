@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +25,7 @@ class TableHistoryTest {
 
     private final RowIndex<String, String> index = new RowIndex<>(2, 64 << 20);
     private final TableHistory<String, String> history = new TableHistory<>(index);
-    private final DecodedRows<String, String> decoded = new DecodedRows<>(TABLE, history);
+    private final DecodedRows<String, String> decoded = new DecodedRows<>(TABLE, history, Assertions::fail);
     private final BroadcastPast.Table recorded = history.recordAt("table", TopicId.UNKNOWN, 0, true);
     private long nowMillis;
 
