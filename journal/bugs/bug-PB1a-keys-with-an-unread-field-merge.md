@@ -27,7 +27,7 @@ Avro has no annotation. A schema that the author hands to `fingerprinted` or `re
 A stage that has ever run without the check goes on, and reports `key-field-unread`. An older build skips both new fields and goes on too, so no feature level is needed.
 
 ## What it costs
-A key that the job would write in other bytes than its sender is parsed once more. Nothing was timed. A new job whose keys have a harmless extra field must say so. That includes a stage whose own function keeps no state, since its front cannot know that. The manual first denied this, which an outside test showed.
+A key that the job would write in other bytes than its sender is parsed once more. Nothing was timed. A new job whose keys have a harmless extra field must say so. At first that included a stage whose own function keeps no state, which is [FY2](bug-FY2-a-stateless-function-waits-at-a-key.md).
 
 ## Tests
 `UnreadKeyFieldsTest` has the codecs, and `ShardedKeysTest` the stages that go on.

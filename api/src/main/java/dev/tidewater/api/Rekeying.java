@@ -44,6 +44,7 @@ final class Rekeying<K, V> {
         StageParts<K, V> front = whole.clone();
         front.name = KeyLayout.frontOf(whole.name);
         front.isFront = true;
+        front.isFrontOfState = !whole.states.isEmpty() || whole.onTimer != null;
         front.states = List.of();
         front.expiry = new Expiry();
         front.onTimer = null;

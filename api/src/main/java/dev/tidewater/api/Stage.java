@@ -76,6 +76,11 @@ public final class Stage<K, V> {
         return parts.isFront;
     }
 
+    /** Whether it is the front of a stage that declares state or timers. Any other may keep state too, but only its calls can tell. */
+    public boolean isFrontOfState() {
+        return parts.isFrontOfState;
+    }
+
     /**
      * Whether it keeps no state, and sends a key's spellings on as one key. Ranges go by the senders' bytes, so each of its partitions
      * must be one range, or two spellings could change places.

@@ -33,6 +33,7 @@ final class StageParts<K, V> implements Cloneable {
     boolean erasesFunctionsTimers;
     boolean hasOnlyOperatorsTimers;
     boolean isOfPipeline;
+    boolean isFrontOfState;
     boolean readsVersions;
 
     @Nullable

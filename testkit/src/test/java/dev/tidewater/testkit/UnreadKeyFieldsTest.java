@@ -15,6 +15,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.OutputRecord;
+import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.codecs.AvroCodec;
@@ -22,7 +23,6 @@ import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.codecs.MemorySchemaRegistry;
 import dev.tidewater.codecs.RegistryCodec;
 import dev.tidewater.codecs.SchemaRegistry;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import java.util.Arrays;
@@ -111,10 +111,34 @@ class UnreadKeyFieldsTest {
                 .writing(TOTALS)
                 .process((_, amount, context) -> context.emit(TOTALS, "all", amount)));
 
-        KnownBug.expectFailure(
-                "FY2",
-                "shard",
-                () -> assertThatCode(() -> send(harness, NORTH, 100)).doesNotThrowAnyException());
+        assertThatCode(() -> send(harness, NORTH, 100)).doesNotThrowAnyException();
+        assertThat(harness.take(TOTALS)).extracting(Map.Entry::getValue).containsExactly(100L);
+    }
+
+    @Test
+    void itWaitsAtItsFirstUseOfUndeclaredStateEvenIfItCatchesThat() {
+        ValueSpec<Long> total = new ValueSpec<>("total", Codecs.LONG);
+        JobHarness harness = JobHarness.start(() -> Job.reading("in", IDS, Codecs.LONG)
+                .writing(TOTALS)
+                .process((_, amount, context) -> {
+                    try {
+                        context.state(total).set(amount);
+                    } catch (RuntimeException _) {
+                        context.emit(TOTALS, "caught", amount);
+                    }
+                }));
+
+        assertWaits(() -> send(harness, NORTH, 100));
+    }
+
+    @Test
+    void andWhenItWritesAnUpsertUnderTheKey() {
+        Output<Id, Long> latest = Output.upserts("latest", IDS, Codecs.LONG);
+        JobHarness harness = JobHarness.start(() -> Job.reading("in", IDS, Codecs.LONG)
+                .writing(latest)
+                .process((key, amount, context) -> context.emit(latest, key, amount)));
+
+        assertWaits(() -> send(harness, NORTH, 100));
     }
 
     @Test

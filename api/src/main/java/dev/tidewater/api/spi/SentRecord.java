@@ -33,6 +33,19 @@ public record SentRecord(
 
     public static final Codec<SentRecord> CODEC = new Layout();
 
+    /** Where an encoded one lay in its topic, and where its key lies among its bytes. */
+    public record Place(int partition, long offset, int keyStart, int keyLength) {}
+
+    /** Reads no more than it must. Empty if these bytes are not such a record. */
+    public static Optional<Place> placeIn(byte[] bytes, int start, int length) {
+        int keyAt = Layout.FIXED_BYTES + Integer.BYTES;
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        int keyLength = length < keyAt ? -1 : in.getInt(start + Layout.FIXED_BYTES);
+        return keyLength < 0 || keyLength > length - keyAt
+                ? Optional.empty()
+                : Optional.of(new Place(in.getInt(start), in.getLong(start + Integer.BYTES), start + keyAt, keyLength));
+    }
+
     /** The context of a real call for a record of a Kafka topic. */
     public interface Source {
         SentRecord sentRecord(int call);

@@ -13,6 +13,7 @@ import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.storage.checkpoint.Restatement;
+import dev.tidewater.engine.storage.checkpoint.SentOffsets;
 import dev.tidewater.engine.storage.checkpoint.StateNote;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
@@ -179,7 +180,8 @@ public sealed interface JournalRecord {
             @Field(380) List<AddedSource.Advance> added,
             @Field(300) Optional<BroadcastPast> broadcastPast,
             @Field(442) Optional<EndConfirmation> confirmation,
-            @Field(value = 910, optional = true) long sweptDeletionMillis) {
+            @Field(value = 910, optional = true) long sweptDeletionMillis,
+            @Field(1486) Optional<SentOffsets> sentOffsets) {
         /** Of a range with one source. */
         public Section(
                 Epoch epoch,
@@ -202,7 +204,8 @@ public sealed interface JournalRecord {
                     List.of(),
                     Optional.empty(),
                     Optional.empty(),
-                    0);
+                    0,
+                    Optional.empty());
         }
 
         /**
@@ -213,6 +216,7 @@ public sealed interface JournalRecord {
             Checkpoint after = (broadcastPast.isEmpty() ? before : before.withBroadcastPast(broadcastPast))
                     .advancedTo(offset, watermark)
                     .advancedBy(added)
+                    .afterSent(sentOffsets)
                     .confirmedAt(confirmation)
                     .afterSweeping(sweptDeletionMillis)
                     .withReadEnds(readEnds)
@@ -234,7 +238,8 @@ public sealed interface JournalRecord {
                     added,
                     broadcastPast,
                     confirmation,
-                    sweptDeletionMillis);
+                    sweptDeletionMillis,
+                    sentOffsets);
         }
     }
 

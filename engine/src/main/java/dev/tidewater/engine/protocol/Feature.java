@@ -108,6 +108,9 @@ public enum Feature {
      */
     KEY_LAYOUTS(3),
 
+    /** Commits say how far a re-keyed stage has come in its senders' topic. An older build would keep those offsets, and not advance them. */
+    SENT_OFFSETS(4),
+
     /** A job that begins empty writes its keys in their canonical form. An older build would find no state under a tree that it left unsorted. */
     CANONICAL_KEYS(3),
 

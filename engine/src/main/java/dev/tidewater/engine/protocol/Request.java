@@ -15,6 +15,7 @@ import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -96,14 +97,24 @@ public sealed interface Request {
      *
      * @param stage its name; empty for the first stage that has a view
      * @param cells what to read instead of the view
+     * @param asSent the key as its reader has spelt it, if that differs. It says of which partition a re-keyed stage is to name the offset
      */
     @Case(7)
     record Read(
             @Field(1) String stage,
             @Field(2) byte[] key,
             @Field(3) Optional<Selection> cells,
-            @Field(4) boolean allowStale)
+            @Field(4) boolean allowStale,
+            @Field(1487) Optional<byte[]> asSent)
             implements Request {
+        public Read(String stage, byte[] key, Optional<Selection> cells, boolean allowStale) {
+            this(stage, key, cells, allowStale, Optional.empty());
+        }
+
+        public Read speltAs(byte[] given) {
+            return Arrays.equals(given, key) ? this : new Read(stage, key, cells, allowStale, Optional.of(given));
+        }
+
         public Read(byte[] key, boolean allowStale) {
             this("", key, Optional.empty(), allowStale);
         }

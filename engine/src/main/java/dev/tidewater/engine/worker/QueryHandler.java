@@ -253,7 +253,8 @@ final class QueryHandler {
 
     private void answer(RangeProcessor owner, KeyHandle key, Optional<byte[]> view, Reading reading) {
         boolean atOnce = isAnsweredAtOnce(owner, key, reading);
-        ReadAnswer answer = owner.checkpoints().answer(view, key.hash(), atOnce);
+        ReadAnswer answer =
+                owner.checkpoints().answer(view, key, reading.request.asSent().orElse(reading.request.key()), atOnce);
         int bytes = answer.bytes();
         if (bytes > ReadAnswer.MAX_BYTES) {
             refuse(

@@ -29,6 +29,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 
@@ -130,6 +131,7 @@ final class ScanHandler {
     private void read(RangeProcessor owner, CellPosition from, StateScan.Query query, Consumer<Response> reply) {
         RangeManifest lineage = owner.state().lineage();
         Checkpoint position = owner.checkpoints().sealed();
+        BiFunction<byte[], byte[], ReadAnswer> answers = owner.checkpoints().sealedAnswers();
         List<SstView> layers = lineage.readableState();
         List<byte[]> sections =
                 lineage.recent().stream().map(RangeManifest.Change::groups).toList();
@@ -138,7 +140,7 @@ final class ScanHandler {
         Slice slice = lineage.slice();
         layers.forEach(layer -> localFiles.hold(layer.run().name()));
         Tasks.Task<Response> task =
-                () -> answer(StateScan.run(files, layers, sections, slice, from, query), position, slice);
+                () -> answer(StateScan.run(files, layers, sections, slice, from, query), answers, slice);
         taskContext.termContext().ports().tasks().submit(Tasks.Kind.REMOTE_READ, task, result -> {
             layers.forEach(layer -> localFiles.release(layer.run().name()));
             reply.accept(
@@ -151,11 +153,9 @@ final class ScanHandler {
         });
     }
 
-    private static Response answer(StateScan.Step step, Checkpoint position, Slice slice) {
+    private static Response answer(StateScan.Step step, BiFunction<byte[], byte[], ReadAnswer> answers, Slice slice) {
         List<Scan.Row> rows = step.rows().stream()
-                .map(row -> new Scan.Row(
-                        row.key(),
-                        new ReadAnswer(Optional.of(row.cells()), position.epoch(), position.offsetOf(row.hash()))))
+                .map(row -> new Scan.Row(row.key(), answers.apply(row.key(), row.cells())))
                 .toList();
         Optional<CellPosition> nextRange =
                 slice.until() < Keys.HASH_LIMIT ? Optional.of(CellPosition.startOf(slice.until())) : Optional.empty();

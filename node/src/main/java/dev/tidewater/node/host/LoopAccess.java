@@ -50,8 +50,8 @@ final class LoopAccess implements JobAccess, EngineAccess {
     }
 
     @Override
-    public Result<ReadAnswer> read(byte[] key, boolean allowStale, AnswerRoom.Claim room) {
-        return readAll(List.of(new Request.Read(key, allowStale)), Long.MAX_VALUE, room)
+    public Result<ReadAnswer> read(byte[] key, byte[] given, boolean allowStale, AnswerRoom.Claim room) {
+        return readAll(List.of(new Request.Read(key, allowStale).speltAs(given)), Long.MAX_VALUE, room)
                 .map(List::getFirst);
     }
 

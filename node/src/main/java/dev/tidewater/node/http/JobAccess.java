@@ -10,7 +10,8 @@ import dev.tidewater.engine.protocol.Verdict;
 
 /** The engine's client for threads other than its loop. Each call blocks, for a few seconds at most. */
 public interface JobAccess {
-    Result<ReadAnswer> read(byte[] key, boolean allowStale, AnswerRoom.Claim room);
+    /** @param given the key as its reader has spelt it */
+    Result<ReadAnswer> read(byte[] key, byte[] given, boolean allowStale, AnswerRoom.Claim room);
 
     /**
      * The bytes of a key that a caller names. Throws {@link IllegalArgumentException} if the job can have no such key.

@@ -37,6 +37,7 @@ import dev.tidewater.node.document.RetryRecord;
 import dev.tidewater.node.document.SkipRecord;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.document.WorkerGone;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -88,13 +89,14 @@ final class JobRoutes {
         boolean allowStale = request.isSet("stale");
         return unlessFailed(
                 job.keyOf(key, request.isSet("typed")),
-                bytes -> unlessFailed(job.read(bytes, allowStale, request.room()), JobRoutes::view));
+                bytes -> unlessFailed(job.read(bytes, key, allowStale, request.room()), JobRoutes::view));
     }
 
     private static Response view(ReadAnswer answer) {
-        Map<String, String> position = Map.of(
-                "Tidewater-Epoch", Long.toString(answer.epoch().number()),
-                "Tidewater-Offset", Long.toString(PreloadOffsets.shown(answer.offset())));
+        Map<String, String> position = new HashMap<>();
+        position.put("Tidewater-Epoch", Long.toString(answer.epoch().number()));
+        position.put("Tidewater-Offset", Long.toString(PreloadOffsets.shown(answer.offset())));
+        answer.partition().ifPresent(partition -> position.put("Tidewater-Partition", partition.toString()));
         return answer.view()
                 .map(view -> new Response(HTTP_OK, position, view))
                 .orElseGet(() -> Response.error(HTTP_NOT_FOUND, "the job has no state for this key")

@@ -32,6 +32,9 @@ record ResultWriter(Stage<?, ?> stage, Optional<NamedState> state, boolean shows
         out.writeFieldName("key");
         JsonValues.write(out, mayDecode ? stage.keyCodec() : Codecs.STRING, key, 0, key.length);
         out.writeNumberField("epoch", answer.epoch().number());
+        if (answer.partition().isPresent()) {
+            out.writeNumberField("partition", answer.partition().get());
+        }
         out.writeNumberField("offset", PreloadOffsets.shown(answer.offset()));
 
         CellReader cell = new CellReader().reset(found);

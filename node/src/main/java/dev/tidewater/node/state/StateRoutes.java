@@ -131,7 +131,7 @@ public final class StateRoutes {
         // journal/decisions/reads.md.
         boolean allowStale = request.isSet("stale");
         List<Read> reads = request.bytesOf("key")
-                .map(key -> new Read(stage.name(), KeyText.toKey(stage, key, spelling), cells, allowStale))
+                .map(key -> new Read(stage.name(), KeyText.toKey(stage, key, spelling), cells, allowStale).speltAs(key))
                 .toList();
         if (reads.isEmpty() || reads.size() > MAX_KEYS) {
             throw new IllegalArgumentException("name from 1 to " + MAX_KEYS + " keys, as in ?key=a&key=b");

@@ -335,7 +335,7 @@ class ApiServerTest {
         }
 
         @Override
-        public Result<ReadAnswer> read(byte[] key, boolean allowStale, AnswerRoom.Claim room) {
+        public Result<ReadAnswer> read(byte[] key, byte[] given, boolean allowStale, AnswerRoom.Claim room) {
             asked.add(HexFormat.of().formatHex(key) + " stale=" + allowStale);
             return readAnswer;
         }

@@ -16,7 +16,6 @@ import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.spi.StoredExpiry;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request;
@@ -48,12 +47,7 @@ class TruthfulAnswersTest {
 
     @Test
     void alsoInARekeyedStage() {
-        long offset = offsetAfterTenRecords(Spellings.ANY_CASE);
-
-        KnownBug.expectFailure(
-                "CT7b",
-                "the offset",
-                () -> assertThat(offset).as("the offset of the answer").isEqualTo(10));
+        assertThat(offsetAfterTenRecords(Spellings.ANY_CASE)).isEqualTo(10);
     }
 
     @Test

@@ -432,6 +432,14 @@ public record Checkpoint(
         return later.isEmpty() ? this : withSource(source.withConfirmation(later));
     }
 
+    /** With these {@link SentOffsets} too, if there are any. */
+    public Checkpoint afterSent(Optional<SentOffsets> news) {
+        return news.map(ends ->
+                        ends.addedTo(source.sentOffsets(), !source.leads().isEmpty()))
+                .map(all -> withSource(source.withSentOffsets(SentOffsets.asStored(all))))
+                .orElse(this);
+    }
+
     /** See {@link SourcePosition#pendingTombstones}. */
     public Checkpoint withPendingTombstones(Optional<PendingTombstones> pending) {
         return pending.equals(source.pendingTombstones()) ? this : withSource(source.withPendingTombstones(pending));

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
  * @param pendingTombstones those at or beyond the offset that delete rows which the load has taken
  * @param confirmation for the home partition of a range that reads an input for a join. It holds for all of the range's sources
  * @param floor for an added source of an input with event time, from feature level 3
+ * @param sentOffsets for a re-keyed stage, from feature level 4
  */
 public record SourcePosition(
         @Field(3) long offset,
@@ -38,7 +39,8 @@ public record SourcePosition(
         @Field(value = 210, optional = true) long loadEnd,
         @Field(117) Optional<PendingTombstones> pendingTombstones,
         @Field(442) Optional<EndConfirmation> confirmation,
-        @Field(940) Optional<SourceFloor> floor) {
+        @Field(940) Optional<SourceFloor> floor,
+        @Field(1485) List<SentOffsets> sentOffsets) {
     /** At offsets that nobody has read up to. */
     public static SourcePosition at(long offset, long watermark, List<SlicePosition> leads) {
         return new SourcePosition(
@@ -51,7 +53,8 @@ public record SourcePosition(
                 0,
                 Optional.empty(),
                 Optional.empty(),
-                Optional.empty());
+                Optional.empty(),
+                List.of());
     }
 
     /**
@@ -96,6 +99,7 @@ public record SourcePosition(
                             new SlicePosition(lead.slice().intersect(bounds), lead.offset(), lead.watermark())));
         }
         return at(offset, watermark, leads)
+                .withSentOffsets(SentOffsets.inherit(bounds, parts))
                 .withConfirmation(EndConfirmation.inherit(parts))
                 .withFloor(parts.stream().flatMap(part -> part.floor.stream()).reduce(SourceFloor::and))
                 .withPendingTombstones(parts.stream()
@@ -123,7 +127,8 @@ public record SourcePosition(
                 loadEnd > newOffset ? loadEnd : 0,
                 PendingTombstones.leftAt(newOffset, pendingTombstones),
                 confirmation,
-                floor);
+                floor,
+                sentOffsets);
     }
 
     SourcePosition withReadEnds(List<LeaderEpochEnd> ends) {
@@ -137,7 +142,8 @@ public record SourcePosition(
                 loadEnd,
                 pendingTombstones,
                 confirmation,
-                floor);
+                floor,
+                sentOffsets);
     }
 
     SourcePosition stoppingBefore(Stream<FutureRecord> records) {
@@ -152,7 +158,8 @@ public record SourcePosition(
                 loadEnd,
                 pendingTombstones,
                 confirmation,
-                floor);
+                floor,
+                sentOffsets);
     }
 
     SourcePosition withUnreadSince(long millis) {
@@ -166,7 +173,8 @@ public record SourcePosition(
                 loadEnd,
                 pendingTombstones,
                 confirmation,
-                floor);
+                floor,
+                sentOffsets);
     }
 
     SourcePosition loadingUntil(long end) {
@@ -180,7 +188,8 @@ public record SourcePosition(
                 end > offset ? end : 0,
                 pendingTombstones,
                 confirmation,
-                floor);
+                floor,
+                sentOffsets);
     }
 
     SourcePosition withPendingTombstones(Optional<PendingTombstones> pending) {
@@ -194,7 +203,8 @@ public record SourcePosition(
                 loadEnd,
                 PendingTombstones.leftAt(offset, pending),
                 confirmation,
-                floor);
+                floor,
+                sentOffsets);
     }
 
     public SourcePosition withConfirmation(Optional<EndConfirmation> other) {
@@ -208,7 +218,8 @@ public record SourcePosition(
                 loadEnd,
                 pendingTombstones,
                 other,
-                floor);
+                floor,
+                sentOffsets);
     }
 
     SourcePosition withFloor(Optional<SourceFloor> other) {
@@ -222,7 +233,23 @@ public record SourcePosition(
                 loadEnd,
                 pendingTombstones,
                 confirmation,
-                other);
+                other,
+                sentOffsets);
+    }
+
+    SourcePosition withSentOffsets(List<SentOffsets> others) {
+        return new SourcePosition(
+                offset,
+                watermark,
+                leads,
+                readEnds,
+                futureRecords,
+                unreadSinceMillis,
+                loadEnd,
+                pendingTombstones,
+                confirmation,
+                floor,
+                others);
     }
 
     /** A time before which no record from the offset on was appended, even in a load; or 0. */
@@ -251,7 +278,8 @@ public record SourcePosition(
                 loadEnd,
                 pendingTombstones,
                 confirmation,
-                floor.map(it -> it.changedBy(LongUnaryOperator.identity(), change)));
+                floor.map(it -> it.changedBy(LongUnaryOperator.identity(), change)),
+                sentOffsets);
     }
 
     /** A slice in order, cut at the bounds of these. */

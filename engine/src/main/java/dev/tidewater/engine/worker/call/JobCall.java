@@ -27,6 +27,7 @@ import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.View;
+import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.spi.MendRule;
 import dev.tidewater.api.spi.SentRecord;
 import dev.tidewater.api.spi.SkippedTimer;
@@ -167,6 +168,9 @@ public final class JobCall<K, V>
 
     /** The event's, as the job's function was given it. */
     private @Nullable K inputsKey;
+
+    /** In a re-keyed stage, the key as its sender wrote it, until the call has been found free to use it. */
+    private byte @Nullable [] sentKey;
 
     private @Nullable Records records;
     private int index;
@@ -495,7 +499,16 @@ public final class JobCall<K, V>
             unreadKeyFields
                     .objectionTo(emissions.records().getLast(), Objects.requireNonNull(records), index)
                     .ifPresent(this::refuse);
+        } else if (sentKey != null && emittedKey == inputsKey && UnreadKeyFields.goesByKey(output)) {
+            requireWholeKey(sentKey);
         }
+    }
+
+    private void requireWholeKey(byte[] asSent) {
+        unreadKeyFields
+                .objectionToUsing(Objects.requireNonNull(key).bytes(), asSent)
+                .ifPresent(this::refuse);
+        sentKey = null;
     }
 
     private void refuse(RuntimeException why) {
@@ -608,17 +621,17 @@ public final class JobCall<K, V>
 
     @Override
     public <T> ValueState<T> state(ValueSpec<T> spec) {
-        return keyState().state(spec);
+        return keyState(spec).state(spec);
     }
 
     @Override
     public <MK, MV> MapState<MK, MV> state(MapSpec<MK, MV> spec) {
-        return keyState().state(spec);
+        return keyState(spec).state(spec);
     }
 
     @Override
     public <T> ListState<T> state(ListSpec<T> spec) {
-        return keyState().state(spec);
+        return keyState(spec).state(spec);
     }
 
     private byte[] envelope(byte[] value, int output) {
@@ -674,6 +687,7 @@ public final class JobCall<K, V>
         metrics.clear();
         replies.rewind();
         inputsKey = null;
+        sentKey = null;
         refusal = null;
         sourceMark = Optional.empty();
         hasGivenUp = false;
@@ -731,6 +745,10 @@ public final class JobCall<K, V>
         }
         K decodedKey = decodeKey(batch, index);
         V value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
+        if (value instanceof SentRecord sent) {
+            inputsKey = decodedKey;
+            sentKey = sent.key();
+        }
         if (KeyCheck.fails(stage, decodedKey, Objects.requireNonNull(key).bytes(), layout.keySpelling())) {
             refuse(KeyCheck.refusal(stage));
         }
@@ -801,7 +819,14 @@ public final class JobCall<K, V>
         timestampMillis = event.timestampMillis();
         sourceMark = event.mark();
         try {
-            joinCall.resume(due, stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), ofKey.hash(), event);
+            K decodedKey = stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length);
+            if (stage.keyLayout() == KeyLayout.REKEYED) {
+                inputsKey = decodedKey;
+                sentKey = SentRecord.CODEC
+                        .decode(event.value(), 0, event.value().length)
+                        .key();
+            }
+            joinCall.resume(due, decodedKey, ofKey.hash(), event);
             if (isTooLarge(ofKey)) {
                 throw tooLarge();
             }
@@ -903,8 +928,11 @@ public final class JobCall<K, V>
                 : new Outcome.Failed(failure);
     }
 
-    private KeyState keyState() {
+    private KeyState keyState(StateSpec spec) {
         useContext();
+        if (sentKey != null && !JoinState.includes(spec.name())) {
+            requireWholeKey(sentKey);
+        }
         if (!stage.admitsState()) {
             throw new IllegalStateException("stage " + stage.name()
                     + " reads a topic that is not partitioned by key, or has schema ids in its keys, so"

@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker.call;
 
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -13,6 +14,8 @@ import java.util.Optional;
 /**
  * Keeps one stage from passing an input's key on without a field that its sender wrote, which could make one key of two. A stage
  * that has always done that goes on, and reports the field. See {@link KeyFieldChecks}.
+ *
+ * <p>A front cannot tell whether a stage that declares no state will use the key. It passes the record on, and that stage waits if it does.
  */
 public final class UnreadKeyFields {
     private final Stage<?, ?> stage;
@@ -22,8 +25,9 @@ public final class UnreadKeyFields {
 
     public UnreadKeyFields(Stage<?, ?> stage, Trust trust) {
         this.stage = stage;
-        this.isPossible = KeyFieldChecks.arePossibleIn(stage);
-        this.waits = trust.keyFieldChecks().contains(stage.name());
+        boolean isRekeyed = stage.keyLayout() == KeyLayout.REKEYED;
+        this.waits = trust.keyFieldChecks().contains(isRekeyed ? KeyLayout.frontOf(stage.name()) : stage.name());
+        this.isPossible = KeyFieldChecks.arePossibleIn(stage) && !(waits && stage.isFront() && !stage.isFrontOfState());
     }
 
     /**
@@ -32,9 +36,11 @@ public final class UnreadKeyFields {
      * @param isInputsKey whether it has the very key that the job's function was given
      */
     boolean concern(Output<?, ?> output, boolean isInputsKey) {
-        return isPossible
-                && problem.isEmpty()
-                && (stage.isFront() || (isInputsKey && (output.isInternal() || output.upserts())));
+        return isPossible && problem.isEmpty() && (stage.isFront() || (isInputsKey && goesByKey(output)));
+    }
+
+    static boolean goesByKey(Output<?, ?> output) {
+        return output.isInternal() || output.upserts();
     }
 
     /** Why the record must wait, if it must. */
@@ -47,15 +53,26 @@ public final class UnreadKeyFields {
         }
         Optional<String> field = stage.keyCodec().unreadFieldIn(records.data(), start, length);
         if (waits) {
-            return field.map(name -> new IllegalStateException("its key has " + describe(name)));
+            return field.map(this::refusal);
         }
         problem = field.map(name -> InputProblem.KEY_FIELD_UNREAD.of(
                 stage.input(), "reads keys of " + stage.input() + " that have " + describe(name)));
         return Optional.empty();
     }
 
+    /** The same for a call of a re-keyed stage that uses its key. It is always asked, since the front may have had other code. */
+    Optional<RuntimeException> objectionToUsing(byte[] key, byte[] asSent) {
+        return waits && !Arrays.equals(key, asSent)
+                ? stage.keyCodec().unreadFieldIn(asSent, 0, asSent.length).map(this::refusal)
+                : Optional.empty();
+    }
+
     Optional<Problem> problem() {
         return problem;
+    }
+
+    private RuntimeException refusal(String field) {
+        return new IllegalStateException("its key has " + describe(field));
     }
 
     private String describe(String field) {

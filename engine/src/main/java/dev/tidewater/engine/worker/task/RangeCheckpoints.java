@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.task;
 
 import dev.tidewater.engine.journal.JournalRecord;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.storage.checkpoint.AddedSource;
@@ -22,6 +23,8 @@ import dev.tidewater.engine.worker.term.TermContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Seals one epoch's section of each commit, and knows where the range stood at the last that was sealed and the last that counts. */
 public final class RangeCheckpoints {
@@ -29,6 +32,7 @@ public final class RangeCheckpoints {
     private final Committer committer;
     private final Loop loop;
     private final RangePosition position;
+    private final @Nullable SentPosition sent;
     private final InputQueue home;
     private final RangeInput input;
     private final RangeState state;
@@ -50,6 +54,7 @@ public final class RangeCheckpoints {
             TaskContext taskContext,
             Checkpoint start,
             RangePosition position,
+            @Nullable SentPosition sent,
             RangeState state,
             ChangedCells changes,
             TableGate tables,
@@ -58,6 +63,7 @@ public final class RangeCheckpoints {
         this.committer = taskContext.committer();
         this.loop = termContext.ports().loop();
         this.position = position;
+        this.sent = sent;
         this.home = position.home();
         this.input = position.input();
         this.state = state;
@@ -123,12 +129,29 @@ public final class RangeCheckpoints {
                                 advance.offset() == counted.in(advance.source()).offset());
     }
 
-    /** Labels what a key's state gives now with the input that it reflects, or with the part of that which counts. */
-    public ReadAnswer answer(Optional<byte[]> view, int hash, boolean countedOnly) {
-        return new ReadAnswer(
-                view,
-                sealed.epoch(),
-                countedOnly ? counted.offsetOf(hash) : Math.max(position.offset(), sealed.offsetOf(hash)));
+    /**
+     * Labels what a key's state gives now with the input that it reflects, or with the part of that which counts.
+     *
+     * @param asSent the key as a sender would write it
+     */
+    public ReadAnswer answer(Optional<byte[]> view, KeyHandle key, byte[] asSent, boolean countedOnly) {
+        long offset = countedOnly ? counted.offsetOf(key.hash()) : offsetOf(key.hash());
+        ReadAnswer answer = new ReadAnswer(view, sealed.epoch(), offset);
+        return sent == null ? answer : sent.label(answer, key, asSent, countedOnly);
+    }
+
+    /** The same for any key and its cells, as of the last commit sealed. The function is thread-safe. */
+    public BiFunction<byte[], byte[], ReadAnswer> sealedAnswers() {
+        Checkpoint commit = sealed;
+        BiFunction<ReadAnswer, byte[], ReadAnswer> labels =
+                sent == null ? (answer, _) -> answer : sent.labelsAt(commit);
+        return (key, cells) ->
+                labels.apply(new ReadAnswer(Optional.of(cells), commit.epoch(), commit.offsetOf(Keys.hash(key))), key);
+    }
+
+    /** The next offset of the range's own input for one key, sealed or not. */
+    long offsetOf(int hash) {
+        return Math.max(position.offset(), sealed.offsetOf(hash));
     }
 
     /** The commit that holds a key's last call, or 0 if that is known to count. */
@@ -203,7 +226,10 @@ public final class RangeCheckpoints {
                 added,
                 tables.sealBroadcastPast(),
                 tables.confirmation(),
-                tables.sweptDeletionMillis() > sealed.sweptDeletionMillis() ? tables.sweptDeletionMillis() : 0);
+                tables.sweptDeletionMillis() > sealed.sweptDeletionMillis() ? tables.sweptDeletionMillis() : 0,
+                sent == null
+                        ? Optional.empty()
+                        : sent.seal(!sealed.source().leads().isEmpty()));
         sealed = input.withAppendTimes(section.applyTo(sealed));
         sealedWatermark = seenWatermark;
         if (groups.length > 0) {

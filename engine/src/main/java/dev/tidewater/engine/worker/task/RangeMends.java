@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -112,7 +111,7 @@ public final class RangeMends {
         MendCall.Place place = new MendCall.Place(
                 taskContext.stages().clock().nowMillis(),
                 marks.watermarkOf(key.hash(), false),
-                checkpoints.answer(Optional.empty(), key.hash(), false).offset(),
+                checkpoints.offsetOf(key.hash()),
                 undeclared);
         // It pins again what it still needs, before anything can be evicted.
         next.pins.release();

@@ -66,6 +66,7 @@ public final class RangeProcessor {
     private final TimerClock clock;
     private final CallWindow window;
     private final Sequencer sequencer;
+    private final @Nullable SentPosition sent;
     private final RangeCheckpoints checkpoints;
     private final RangeMarks marks;
     private final CallEffects effects;
@@ -121,7 +122,8 @@ public final class RangeProcessor {
         this.clock = new TimerClock(timers, call.stage().hasJobsTimers() ? inputClock : null, loop::nanos);
         this.window = new CallWindow(
                 taskContext, start.epoch(), input, backend, timers, clock, keys, undeclared, tables, lookups);
-        this.checkpoints = new RangeCheckpoints(taskContext, start, position, state, changes, tables, undeclared);
+        this.sent = SentPosition.of(taskContext, start, timers);
+        this.checkpoints = new RangeCheckpoints(taskContext, start, position, sent, state, changes, tables, undeclared);
         this.marks = new RangeMarks(stages, position, checkpoints, keys, window, timers);
         this.effects = new CallEffects(taskContext, input, state, changes, window, marks, timers);
         this.failures = new FailurePolicy(taskContext, position, keys, window, effects, checkpoints, placement);
@@ -295,6 +297,9 @@ public final class RangeProcessor {
         load.count(batch.hashes()[index]);
         if (sampler.wantsThisEvent()) {
             sampler.sample(stageMeter, input.range(), batch, index);
+        }
+        if (sent != null) {
+            sent.onPassed(batch.records(), index);
         }
         input.removeHead();
         counters.events++;

@@ -441,7 +441,7 @@ final class RangeTimers implements TimerSchedule {
         return Math.min(order.dueLimitMillis(), frozenTurnMillis);
     }
 
-    private boolean mayHoldRecordsOf(KeyHandle key) {
+    boolean mayHoldRecordsOf(KeyHandle key) {
         return turns.earliestMillis() != Long.MAX_VALUE
                 && turns.mayHaveBefore(key, CellNames.endOfState(KeyedTimer.startOf(Line.TURNS)));
     }

@@ -1,0 +1,227 @@
+package dev.tidewater.verify.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.BroadcastTable;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.KeyLayout;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Scan;
+import dev.tidewater.engine.protocol.Selection;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.storage.checkpoint.SentOffsets;
+import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.verify.sim.jobs.Spellings;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A read of a re-keyed stage names an offset of the topic that its senders write. The job counts, and half the keys are sent in capitals. */
+class SentOffsetsTest {
+    private static final ValueSpec<Long> COUNT = new ValueSpec<>("count", Codecs.LONG);
+    private static final int PARTITIONS = 3;
+    private static final List<String> KEYS = StagedResults.keys(12).stream()
+            .map(key -> key.hashCode() % 2 == 0 ? key : key.toUpperCase(Locale.ROOT))
+            .toList();
+
+    private record Seen(String key, long count, int partition, long offset) {}
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void everyAnswerIsExactlyAsOfItsOffsetThroughMovesAndAFailover(int level) {
+        Counts job = new Counts(level, stage -> stage);
+
+        job.sendAndRead(100);
+        job.rescale(5);
+        job.sendAndRead(400);
+        job.worker(job.busyWorkers().getFirst()).kill();
+        job.sendAndRead(1_000);
+        job.rescale(1);
+        job.sendAndRead(400);
+        job.pass(10);
+
+        job.assertExact(1_000);
+        job.assertEveryKeyHasPassedItsLastRecord();
+    }
+
+    @Test
+    void aNewOwnerKnowsItWithoutAnotherRecord() {
+        Counts job = new Counts(4, stage -> stage);
+        job.sendAndRead(100);
+
+        job.rescale(5);
+        job.pass(30);
+        job.assertEveryKeyHasPassedItsLastRecord();
+        job.sendAndRead(100);
+        job.pass(1);
+        job.whileTheWorkersAreAway(() -> {});
+
+        job.assertEveryKeyHasPassedItsLastRecord();
+    }
+
+    @Test
+    void whatWasSeenBelowLevelFourIsStoredAfterTheRaise() {
+        Counts job = new Counts(3, stage -> stage);
+        job.sendAndRead(100);
+        job.cluster.unpinFeatureLevel();
+        assertThat(job.order(new Remedy.RaiseFeatureLevel(Optional.of(4))).kind())
+                .isEqualTo(RemedyAnswer.Kind.APPLIED);
+        KEYS.stream().filter(key -> key.startsWith("key")).forEach(job::sendOne);
+        job.pass(1);
+
+        job.whileTheWorkersAreAway(() -> {});
+
+        job.assertEveryKeyHasPassedItsLastRecord();
+    }
+
+    @Test
+    void aRecordThatWaitsForItsTurnHasNotBeenPassed() {
+        BroadcastTable<String, String> rows = new BroadcastTable<>(StagedResults.ROWS, Codecs.STRING, Codecs.STRING);
+        Counts job = new Counts(4, stage -> stage.readingBroadcast(rows));
+
+        for (int change = 0; change < 30; change++) {
+            job.write(StagedResults.ROWS, "row", "" + change);
+            job.sendAndRead(20);
+        }
+        job.pass(10);
+
+        job.assertExact(200);
+        job.assertEveryKeyHasPassedItsLastRecord();
+    }
+
+    @Test
+    void aResetOfTheInputEndsWhatWasKnown() {
+        Counts job = new Counts(4, stage -> stage);
+        job.sendAndRead(100);
+        job.pass(1);
+
+        job.cluster.kafka().empty(StagedCounts.INPUT);
+        job.cluster.kafka().grow(StagedCounts.INPUT, PARTITIONS);
+        job.pass(30);
+        RemedyAnswer answer = job.order(new Remedy.ResetInput(KeyLayout.frontOf(StagedCounts.INPUT), true, List.of()));
+
+        assertThat(answer.kind()).as(answer.text()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        assertThat(job.readAll()).extracting(Seen::offset).containsOnly(SentOffsets.UNKNOWN);
+    }
+
+    private static final class Counts extends StagedResults {
+        private final Map<String, List<Long>> offsets = new HashMap<>();
+        private final List<Seen> seen = new ArrayList<>();
+        private int sent;
+
+        Counts(int level, UnaryOperator<Stage.Builder<String, String>> change) {
+            super(change.apply(Job.reading(INPUT, Spellings.ANY_CASE, TEXT))
+                    .keeping(COUNT)
+                    .answering((_, state) -> TEXT.encode("" + state.state(COUNT).orElse(0L)))
+                    .process((_, _, context) ->
+                            context.state(COUNT).set(context.state(COUNT).orElse(0L) + 1)));
+            cluster.kafka().grow(INPUT, PARTITIONS);
+            cluster.pinFeatureLevel(level);
+            startOneWorker();
+            cluster.ensureWorkers(6);
+            pass(15);
+        }
+
+        void rescale(int workers) {
+            operator.client().command(new Command.Rescale(workers), _ -> {});
+        }
+
+        void sendOne(String key) {
+            offsets.computeIfAbsent(key, _ -> new ArrayList<>()).add(write(INPUT, key, ""));
+        }
+
+        void sendAndRead(int records) {
+            for (int end = sent + records; sent < end; sent++) {
+                String key = KEYS.get(sent % KEYS.size());
+                sendOne(key);
+                passMillis(sent % 37);
+                read(key, sent % 5 == 0, seen);
+                if (sent % 7 == 0) {
+                    scan();
+                }
+            }
+        }
+
+        List<Seen> readAll() {
+            List<Seen> answers = new ArrayList<>();
+            KEYS.forEach(key -> read(key, false, answers));
+            pass(5);
+            assertThat(answers).hasSameSizeAs(KEYS);
+            return answers;
+        }
+
+        void assertExact(int leastAnswers) {
+            assertThat(seen.stream().filter(answer -> answer.offset() != SentOffsets.UNKNOWN))
+                    .hasSizeGreaterThan(leastAnswers)
+                    .allSatisfy(this::assertExact);
+        }
+
+        void assertEveryKeyHasPassedItsLastRecord() {
+            assertThat(problems()).isEmpty();
+            assertThat(readAll()).allSatisfy(answer -> {
+                assertExact(answer);
+                assertThat(answer.offset())
+                        .isGreaterThan(offsets.get(answer.key()).getLast());
+            });
+        }
+
+        private void assertExact(Seen answer) {
+            assertThat(answer.partition()).isEqualTo(scenario.partitionOf(answer.key(), PARTITIONS));
+            assertThat(offsets.get(answer.key()).stream().filter(offset -> offset < answer.offset()))
+                    .as("%s", answer)
+                    .hasSize((int) answer.count());
+        }
+
+        private void read(String key, boolean allowStale, List<Seen> answers) {
+            byte[] stored = TEXT.encode(key.toLowerCase(Locale.ROOT));
+            Request.Read read = new Request.Read(INPUT, stored, Optional.empty(), allowStale).speltAs(TEXT.encode(key));
+            operator.client().read(read, result -> {
+                if (result instanceof Result.Ok<ReadAnswer>(ReadAnswer answer)) {
+                    long count = Long.parseLong(new String(answer.view().orElse(TEXT.encode("0")), UTF_8));
+                    answers.add(new Seen(key, count, answer.partition().orElseThrow(), answer.offset()));
+                }
+            });
+        }
+
+        /** A scan goes by the job's own spelling. */
+        private void scan() {
+            byte[] from = CellNames.startOf(COUNT.name());
+            Selection all = new Selection(from, CellNames.endOfState(from), 100, JobSchema.formatsOf(COUNT));
+            operator.client().scan(new Scan(INPUT, all, new byte[0]), Scan.Cursor.START, result -> {
+                if (result instanceof Result.Ok<Scan.Page>(Scan.Page page)) {
+                    page.rows().forEach(this::note);
+                }
+            });
+        }
+
+        private void note(Scan.Row row) {
+            String key = new String(row.key(), UTF_8);
+            CellReader cell = new CellReader().reset(row.answer().view().orElseThrow());
+            if (KEYS.contains(key) && cell.next()) {
+                long count = Codecs.LONG.decode(cell.array(), cell.valueStart(), cell.valueLength());
+                seen.add(new Seen(
+                        key,
+                        count,
+                        row.answer().partition().orElseThrow(),
+                        row.answer().offset()));
+            }
+        }
+    }
+}
