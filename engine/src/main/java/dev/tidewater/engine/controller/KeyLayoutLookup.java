@@ -84,7 +84,10 @@ public record KeyLayoutLookup(
         JobTopology job = state.layout();
         boolean hasLayouts = job.has(Feature.KEY_LAYOUTS);
         if (!state.provenance().writers().isEmpty()) {
-            return KeyLayouts.of(state.provenance().writers(), hasLayouts);
+            KeyLayouts layouts = KeyLayouts.of(state.provenance().writers(), hasLayouts);
+            return job.has(Feature.REKEYED_SOURCES)
+                    ? layouts.undecidedWhereStateless(state.provenance().writers())
+                    : layouts;
         }
         return KeyLayouts.of(
                 job.inputs().stream().map(JobTopology.Input::stage).toList(),

@@ -108,6 +108,9 @@ public enum Feature {
      */
     KEY_LAYOUTS(3),
 
+    /** A source that has had no state is re-keyed by the change of the graph that gives it some. An older build would not pass its ranges to the front. */
+    REKEYED_SOURCES(4),
+
     /** Commits say how far a re-keyed stage has come in its senders' topic. An older build would keep those offsets, and not advance them. */
     SENT_OFFSETS(4),
 

@@ -220,6 +220,10 @@ public record JobTopology(
             return new Input(stage, topic, partitions, timers, newState, appendedIds, firstId, sharedLogs);
         }
 
+        public Input named(String other) {
+            return new Input(other, topic, partitions, timers, state, appendedIds, firstId, sharedLogs);
+        }
+
         /** As a stage of a changed graph. */
         public Input placedAt(int id, boolean hasTimers) {
             return new Input(stage, topic, partitions, hasTimers, state, appendedIds, Optional.of(id), sharedLogs);

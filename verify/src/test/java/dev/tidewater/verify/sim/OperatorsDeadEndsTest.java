@@ -33,15 +33,16 @@ class OperatorsDeadEndsTest {
     private final List<String> refusals = new ArrayList<>();
 
     @Test
-    void aSourceMayGainItsFirstState() {
+    void belowLevelFourASourceMayGainItsFirstState() {
         assertGoesOnOrIsRefused(afterGainingAState("key"));
     }
 
+    /** {@link FirstStateTest} has level 4. */
     @Test
     void alsoIfItsSendersSpellKeysUnlikeItsCodec() {
         StagedResults job = afterGainingAState("KEY");
 
-        KnownBug.expectFailure("UW2", "is not spelt as", () -> assertGoesOnOrIsRefused(job));
+        KnownBug.expectFailure("UW2a", "is not spelt as", () -> assertGoesOnOrIsRefused(job));
     }
 
     @Test
@@ -100,6 +101,7 @@ class OperatorsDeadEndsTest {
 
     private StagedResults afterGainingAState(String key) {
         StagedResults job = new StagedResults(passingOn(Spellings.ANY_CASE, false)) {};
+        job.cluster.pinFeatureLevel(3);
         job.startOneWorker();
         job.write(INPUT, key, "before");
         job.pass(5);

@@ -33,9 +33,9 @@ record NextGraph(Job job, JobSchema schema, int version, GraphDiff diff, InputSu
         int nextId = old.ids().count();
         for (int stage = 0; stage < job.stages().size(); stage++) {
             JobTopology.Input input = fresh.layout().inputs().get(stage);
-            int was = old.numberOf(input.stage());
+            int was = diff.ownerOfRangesFor(input.stage()).map(old::numberOf).orElse(-1);
             if (was >= 0) {
-                inputs.add(keep(old.inputs().get(was), input).placedAt(old.partitionOf(was, 0), input.timers()));
+                inputs.add(keep(old.inputs().get(was), input).named(input.stage()).placedAt(old.partitionOf(was, 0), input.timers()));
                 continue;
             }
             NewInput added = newInput(stage, state);

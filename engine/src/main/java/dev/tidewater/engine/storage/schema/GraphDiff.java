@@ -1,5 +1,6 @@
 package dev.tidewater.engine.storage.schema;
 
+import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.ErasableTimers;
@@ -31,7 +32,11 @@ public final class GraphDiff {
     /** The parts of a job that a change keeps, adds and drops, each in a few words. */
     public record Parts(List<String> kept, List<String> added, List<String> dropped) {}
 
+    private final JobSchema running;
+
+    /** The same, with the fronts that its sources gain. */
     private final JobSchema before;
+
     private final JobSchema after;
     private final List<String> runningOutputs;
     private final Job job;
@@ -45,8 +50,9 @@ public final class GraphDiff {
      */
     public GraphDiff(
             JobSchema running, List<String> runningOutputs, Lineage lineage, Job job, Map<String, StartKind> starts) {
-        this.before = running;
+        this.running = running;
         this.after = JobSchema.of(job, List.of());
+        this.before = KeyLayouts.withFrontsOf(after, running);
         this.runningOutputs = runningOutputs;
         this.job = job;
         this.replacements = new Replacements(before, runningOutputs, lineage, after, job, starts);
@@ -76,15 +82,22 @@ public final class GraphDiff {
 
     /** If not, workers of both versions can work side by side. */
     public boolean changesGraph() {
-        return Compatibility.ofWiring(after, before).isPresent();
+        return Compatibility.ofWiring(after, running).isPresent();
     }
 
     public boolean isKept(String stage) {
         return before.stageNamed(stage).isPresent() && after.stageNamed(stage).isPresent();
     }
 
+    /** The running stage whose ranges a stage takes over, if there is one. Those of a source that is re-keyed go to its front. */
+    public Optional<String> ownerOfRangesFor(String stage) {
+        return running.stageNames().stream()
+                .filter(was -> stage.equals(KeyLayouts.gainsFront(was, running, after) ? KeyLayout.frontOf(was) : was))
+                .findFirst();
+    }
+
     public Parts parts() {
-        List<String> old = partsOf(before, runningOutputs);
+        List<String> old = partsOf(running, runningOutputs);
         List<String> next = partsOf(after, job.outputTopics());
         return new Parts(
                 next.stream().filter(old::contains).toList(),

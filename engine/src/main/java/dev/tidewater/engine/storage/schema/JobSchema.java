@@ -83,6 +83,11 @@ public record JobSchema(
                     name, moved, keyFormat, records, states, keyFields, sides, checksKeys, hasImportedKeys);
         }
 
+        StageSchema named(String other) {
+            return new StageSchema(
+                    other, wiring, keyFormat, records, states, keyFields, sides, checksKeys, hasImportedKeys);
+        }
+
         StageSchema withStates(List<StateSchema> others) {
             return new StageSchema(
                     name, wiring, keyFormat, records, others, keyFields, sides, checksKeys, hasImportedKeys);
@@ -312,6 +317,11 @@ public record JobSchema(
         this(stages, abandoned, namesLostFields, List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
+    JobSchema withStages(List<StageSchema> others) {
+        return new JobSchema(
+                others, abandoned, namesLostFields, sameFields, prints, canonicalKeys, keyPrints, keyFieldChecks);
+    }
+
     public JobSchema withPrints(List<CodecPrint> taken) {
         return new JobSchema(
                 stages,
@@ -386,7 +396,7 @@ public record JobSchema(
     public JobSchema carriedOverTo(JobSchema heir) {
         List<StageSchema> carried = heir.stages.stream()
                 .map(next -> {
-                    Optional<StageSchema> was = stageNamed(next.name());
+                    Optional<StageSchema> was = stageNamed(next.name()).filter(_ -> !KeyLayouts.gainsFront(next.name(), this, heir));
                     return new StageSchema(
                             next.name(),
                             next.wiring(),

@@ -22,13 +22,14 @@ import java.util.stream.Stream;
  * @param recorded by the name of each stage that has begun
  * @param choosesForOthers whether any other stage starts empty and gets the layout that suits it. If not, it goes by the senders' bytes
  * @param withImportedKeys the checked stages whose stored keys an import has spelt, and no sender
+ * @param undecided the checked stages that have never declared state or timers. They get the layout that suits the first code which does
  */
-public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthers, Set<String> withImportedKeys) {
+public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthers, Set<String> withImportedKeys, Set<String> undecided) {
     public static final KeyLayouts OF_NEW_JOB = new KeyLayouts(Map.of(), true);
     public static final KeyLayouts ALL_BY_BYTES = new KeyLayouts(Map.of(), false);
 
     public KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthers) {
-        this(recorded, choosesForOthers, Set.of());
+        this(recorded, choosesForOthers, Set.of(), Set.of());
     }
 
     /** If not, the job is the same under any record, and nobody need look for one. */
@@ -54,7 +55,40 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
                 .filter(stage -> stage.hasImportedKeys() && layouts.recorded.get(stage.name()) == KeyLayout.CHECKED)
                 .map(JobSchema.StageSchema::name)
                 .collect(Collectors.toSet());
-        return new KeyLayouts(layouts.recorded, choosesForOthers, imported);
+        return new KeyLayouts(layouts.recorded, choosesForOthers, imported, Set.of());
+    }
+
+    /** For a running job, in which a change of the graph can put a front before a stage that has nothing to strand. */
+    public KeyLayouts undecidedWhereStateless(List<JobSchema> writers) {
+        Set<String> stateless = recorded.keySet().stream()
+                .filter(stage -> writers.stream().allMatch(writer -> isOnlyASource(stage, writer)))
+                .collect(Collectors.toSet());
+        return new KeyLayouts(recorded, choosesForOthers, withImportedKeys, stateless);
+    }
+
+    /** Whether a checked source of one graph is re-keyed in the next, whose front then goes on from its offsets. */
+    static boolean gainsFront(String stage, JobSchema before, JobSchema after) {
+        return isOnlyASource(stage, before)
+                && after.stageNamed(KeyLayout.frontOf(stage)).isPresent()
+                && after.stageNamed(stage).filter(now -> now.records().isPresent()).isPresent();
+    }
+
+    /** The graph as it would be if each such source had been a front all along, before a stage with no state. */
+    static JobSchema withFrontsOf(JobSchema after, JobSchema before) {
+        return before.withStages(before.stages().stream()
+                .flatMap(was -> gainsFront(was.name(), before, after)
+                        ? Stream.of(
+                                was.named(KeyLayout.frontOf(was.name())),
+                                after.stageNamed(was.name()).orElseThrow().withStates(List.of()))
+                        : Stream.of(was))
+                .toList());
+    }
+
+    private static boolean isOnlyASource(String stage, JobSchema code) {
+        return !code.hasTimersIn(stage)
+                && code.stageNamed(stage)
+                        .filter(it -> it.checksKeys() && !it.hasImportedKeys() && it.states().isEmpty())
+                        .isPresent();
     }
 
     public static KeyLayouts of(
@@ -87,15 +121,7 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
                 oldFront.ifPresent(stages::remove);
             }
         }
-        return new JobSchema(
-                stages,
-                writer.abandoned(),
-                writer.namesLostFields(),
-                writer.sameFields(),
-                writer.prints(),
-                writer.canonicalKeys(),
-                writer.keyPrints(),
-                writer.keyFieldChecks());
+        return writer.withStages(stages);
     }
 
     /** The names of some stages that are to be dropped, and of the fronts that they may have. */
@@ -130,6 +156,9 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
         if (isVouchedFor || !stage.hasKeysWithSeveralSpellings()) {
             return KeyLayout.SENDERS_BYTES;
         }
+        if (undecided.contains(stage.name()) && (!stage.states().isEmpty() || stage.onTimer() != null)) {
+            return chooseFor(stage);
+        }
         return own.orElseGet(() -> choosesForOthers ? chooseFor(stage) : KeyLayout.SENDERS_BYTES);
     }
 
@@ -162,7 +191,7 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
         }
     }
 
-    /** A stage with no state has nothing to gain, and is checked in case an upgrade gives it some. */
+    /** A stage with no state has nothing to gain, and is checked in case it gets some where it cannot be re-keyed. */
     private static KeyLayout chooseFor(Stage<?, ?> stage) {
         if (stage.keyUse() == KeyUse.NONE || hasTimersAmongEvents(stage)) {
             return KeyLayout.CHECKED;

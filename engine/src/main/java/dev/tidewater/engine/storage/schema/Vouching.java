@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 public final class Vouching {
     private final CodecHistory history;
     private final List<JobSchema> writers;
+    private final List<JobSchema> inRunningGraph;
     private final Optional<JobSchema> lastWriter;
     private final List<Checkpoint> checkpoints;
     private final List<Checkpoint> noted;
@@ -33,6 +34,7 @@ public final class Vouching {
             ToIntFunction<Checkpoint> stageOf) {
         this.history = history;
         this.writers = writers;
+        this.inRunningGraph = inRunningGraph;
         // An import knows no builds, and its writers have been given the importing code's sides.
         this.lastWriter = inRunningGraph.reversed().stream()
                 .findFirst()
@@ -48,7 +50,8 @@ public final class Vouching {
         boolean followsOtherCode = !writers.isEmpty()
                 && !code.build().isEmpty()
                 && !history.builds().contains(code.build());
-        return history.doubtAbout(code, writers)
+        return strandedState(code.schema())
+                .or(() -> history.doubtAbout(code, writers))
                 .or(() -> Sides.doubtAbout(code.schema(), lastWriter, this::isKept)
                         .filter(_ -> followsOtherCode))
                 .or(() -> followsOtherCode
@@ -58,6 +61,19 @@ public final class Vouching {
                         .mapToObj(stage -> doubtAboutUndeclared(code, stage))
                         .flatMap(Optional::stream)
                         .findFirst());
+    }
+
+    /** A source that declares nothing may still keep state, which would stay with its front. */
+    private Optional<String> strandedState(JobSchema next) {
+        return noted.stream()
+                .mapToInt(stageOf)
+                .filter(stage -> stage >= 0)
+                .mapToObj(next.stageNames()::get)
+                .filter(stage -> inRunningGraph.stream().anyMatch(was -> KeyLayouts.gainsFront(stage, was, next)))
+                .findFirst()
+                .map(stage ->
+                        "its stage %s would be re-keyed, and would lose the state that it has kept without declaring it. Give --same-key-bytes %s to leave it on its topic"
+                                .formatted(stage, forShell(stage)));
     }
 
     private boolean isKept(int stage) {
