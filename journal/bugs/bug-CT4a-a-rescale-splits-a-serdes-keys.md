@@ -10,7 +10,7 @@ A front writes each key again with the job's serializer, and that map's order di
 
 ## Fix
 Only the serializer could give such a key fixed bytes, and the job cannot change that, so the key waits. `UnstableOrders` looks in a key for the JDK's shuffled collections and for hash tables of enums.
-It objects only if one is out of order, and the bytes have its elements' words closer together in that order than in the sorted one. At first any stretch in that order counted, and an outside test stopped a sorting serializer with a label that had a field's name.
+It first looked for their order in the bytes, which was a guess that erred both ways; [TB1a](bug-TB1a-a-serdes-order-was-guessed.md) replaced that with a trial.
 
 The first version also stopped broadcast tables with such keys. They store none and were right, so `TableKeys` passes them.
 
@@ -19,10 +19,10 @@ The first version also stopped broadcast tables with such keys. They store none 
 | Give every serde's stage the checked layout | It blocks every sender that spells a key otherwise, which re-keying gets right today. |
 | Refuse any key that holds an unsorted map | It blocks a serializer that sorts, and a `HashMap` of strings, which are right. |
 | Serialize a sorted copy of the key, and compare | A record's constructor shuffles the copy again, and its fields cannot be set. |
-| Look for the order in the bytes | Chosen. |
+| Look for the order in the bytes | Chosen at first. |
 
 ## What it costs
-Each key of a serde is walked by reflection when it is encoded. Nothing was timed. A re-keyed stage waits even if its function keeps no state, since a front cannot know that. A serializer that sorts can be taken for one that does not, if a key's other text repeats the elements in the shuffled order. A `TreeMap` then gives the same bytes, and passes.
+Each key of a serde is walked by reflection when it is encoded. Nothing was timed. A re-keyed stage waits even if its function keeps no state, since a front cannot know that.
 
 ## Test
 `SerdeKeysTest` and `ShuffledSerdeKeysTest`.

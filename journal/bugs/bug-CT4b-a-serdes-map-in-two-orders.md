@@ -4,7 +4,6 @@
 
 ## How it shows
 A key holds a plain `Map`, and its serde writes that as it iterates. Two senders list the entries in different orders. The keys are equal, but each order has its own state, and the job is healthy.
-Nor is a shuffled collection seen if its elements are not written as text.
 
 ## Cause
 A re-keyed stage trusts its codec to give equal keys equal bytes.

@@ -34,20 +34,31 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
         DROPPED
     }
 
+    /** How the maps of a {@code DynamicMessage} are written. A generated message sorts its own. */
+    private enum Maps {
+        UNTIL_CANONICAL,
+        SORTED,
+        UNSORTED
+    }
+
     private final Parser<T> parser;
     private final @Nullable UnknownKeyFields unknownKeyFields;
     private final Map<Integer, ProtobufResolution.Field> ownFields;
     private final boolean readsFiveByteNegatives;
     private final boolean readsMergedMessages;
     private final boolean isForKeys;
+    private final Maps maps;
     private final ProtobufCodec<T> forKeys;
+    private final ProtobufCodec<T> canonical;
 
     private ProtobufCodec(
             Parser<T> parser,
             @Nullable UnknownKeyFields unknownKeyFields,
             boolean readsFiveByteNegatives,
             boolean readsMergedMessages,
-            boolean isForKeys) {
+            boolean isForKeys,
+            Maps maps) {
+        this.maps = maps;
         this.readsMergedMessages = readsMergedMessages;
         this.readsFiveByteNegatives = readsFiveByteNegatives;
         this.parser = parser;
@@ -56,26 +67,29 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
         this.isForKeys = isForKeys;
         this.forKeys = isForKeys
                 ? this
-                : new ProtobufCodec<>(parser, unknownKeyFields, readsFiveByteNegatives, readsMergedMessages, true);
+                : new ProtobufCodec<>(parser, unknownKeyFields, readsFiveByteNegatives, readsMergedMessages, true, maps);
+        this.canonical = isForKeys && maps == Maps.UNTIL_CANONICAL && HAS_DESCRIPTORS && DynamicMaps.mayBeIn(empty())
+                ? with(Maps.SORTED)
+                : this;
     }
 
     /** As in {@code ProtobufCodec.of(Order.parser())}. */
     public static <T extends MessageLite> ProtobufCodec<T> of(Parser<T> parser) {
-        return new ProtobufCodec<>(parser, null, false, false, false);
+        return new ProtobufCodec<>(parser, null, false, false, false, Maps.UNTIL_CANONICAL);
     }
 
     // Lets a key with an unknown field go on. Off by default, since only the job knows whether that field tells keys
     // apart. Turn it on when a record waits with its name. See journal/bugs/bug-CL8-protobuf-key-gains-a-field.md.
     /** It has no effect on values, which keep their unknown fields, or with {@code protobuf-javalite}, which does not show them. */
     public ProtobufCodec<T> withUnknownKeyFields(UnknownKeyFields choice) {
-        return new ProtobufCodec<>(parser, choice, readsFiveByteNegatives, readsMergedMessages, isForKeys);
+        return new ProtobufCodec<>(parser, choice, readsFiveByteNegatives, readsMergedMessages, isForKeys, maps);
     }
 
     // Lets such records go on. Off by default, since it would misread a sender's wider type. Turn it on when a record
     // waits with its name. See journal/bugs/bug-TN4-five-byte-negatives.md.
     /** Says that a sender writes a negative {@code int32} or enum in five bytes, which could also be a wider type's number. */
     public ProtobufCodec<T> withFiveByteNegatives() {
-        return new ProtobufCodec<>(parser, unknownKeyFields, true, readsMergedMessages, isForKeys);
+        return new ProtobufCodec<>(parser, unknownKeyFields, true, readsMergedMessages, isForKeys, maps);
     }
 
     // Lets such records go on. Off by default, since it would cut a sender's list to its last element. Turn it on when
@@ -83,7 +97,23 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
     // journal/bugs/bug-GL7-list-read-as-its-last-element.md.
     /** Says that a sender joins messages end to end, so that the last value of a field or a {@code oneof} counts. */
     public ProtobufCodec<T> withMergedMessages() {
-        return new ProtobufCodec<>(parser, unknownKeyFields, readsFiveByteNegatives, true, isForKeys);
+        return new ProtobufCodec<>(parser, unknownKeyFields, readsFiveByteNegatives, true, isForKeys, maps);
+    }
+
+    // Keeps the keys that a job has stored. Off by default, since a key then has one state for each order of its
+    // entries. Turn it on when an upgrade's refusal names it. See journal/bugs/bug-TB4a-a-dynamic-messages-map.md.
+    /** Has the maps in a {@code DynamicMessage} key stay in the order that they were given. */
+    public ProtobufCodec<T> withUnsortedMaps() {
+        return with(Maps.UNSORTED);
+    }
+
+    private ProtobufCodec<T> with(Maps order) {
+        return new ProtobufCodec<>(parser, unknownKeyFields, readsFiveByteNegatives, readsMergedMessages, isForKeys, order);
+    }
+
+    @Override
+    public Codec<T> canonical() {
+        return canonical;
     }
 
     @Override
@@ -154,7 +184,8 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
         return write(unknownKeyFields == null ? value : canonical(value));
     }
 
-    private byte[] write(T value) {
+    private byte[] write(T given) {
+        T value = maps == Maps.SORTED ? DynamicMaps.sorted(given) : given;
         byte[] bytes = new byte[value.getSerializedSize()];
         CodedOutputStream out = CodedOutputStream.newInstance(bytes);
         // Otherwise a map is written in the order in which it was filled, and equal keys could differ in their bytes.

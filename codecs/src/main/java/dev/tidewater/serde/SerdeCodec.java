@@ -101,6 +101,7 @@ public final class SerdeCodec<T> implements Codec<T> {
     private final String format;
     private final Map<String, T> examples;
     private final boolean isForKeys;
+    private final UnstableOrders orders = new UnstableOrders(this::encodeTrial);
 
     /** Made when it is first asked for, and then kept, since declarations are compared by their codecs. */
     private @Nullable SerdeCodec<T> forKeys;
@@ -150,14 +151,13 @@ public final class SerdeCodec<T> implements Codec<T> {
     @Override
     public byte[] encode(T value) {
         byte[] bytes = encodeOutput(value);
-        Optional<String> unstable = isForKeys ? UnstableOrders.shownBy(value, bytes) : Optional.empty();
+        Optional<String> unstable = isForKeys ? orders.objectionTo(value) : Optional.empty();
         if (unstable.isPresent()) {
             // No verdict on a schema picks a record by this header.
             throw new UnknownSchemaException(
                     new byte[] {(byte) ~bytes[0]},
-                    ("The serde writes the key's %s in an order that differs in each JVM, so its state would be lost in a move."
-                                    + " Upgrade to a key that holds a TreeMap or a TreeSet, or to a serializer that sorts")
-                            .formatted(unstable.get()));
+                    unstable.get() + ", so its state could be lost in a move. Upgrade to a key that holds a TreeMap or a TreeSet"
+                            + ", or to a serializer that sorts");
         }
         return bytes;
     }
@@ -210,6 +210,11 @@ public final class SerdeCodec<T> implements Codec<T> {
     @Override
     public Map<String, T> examples() {
         return examples;
+    }
+
+    @SuppressWarnings("unchecked") // It was made from a key.
+    private byte[] encodeTrial(Object key) {
+        return encodeOutput((T) key);
     }
 
     private RuntimeException bad(String what) {

@@ -1,178 +1,174 @@
 package dev.tidewater.serde;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
+import dev.tidewater.api.UnknownSchemaException;
+import dev.tidewater.serde.KeyParts.Step;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.Spliterator;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /**
- * Finds a map or a set in a key whose order differs from one JVM to the next, and has got into the key's bytes. A serializer cannot be asked
- * whether it sorts, so this looks for the elements' text in what it wrote. Bytes in sorted order pass, since every JVM that passes them agrees.
+ * Finds a map or a set in a key whose order differs from one JVM to the next, and may get into the key's bytes. A serializer cannot be asked
+ * whether it sorts, so it is tried: it is given two equal keys that have two elements in that place, in opposite orders. Only if it writes
+ * both alike does the key pass. Each place in a key's type is tried once.
  */
 final class UnstableOrders {
     /** Those of {@code Map.of}, {@code Set.of} and their {@code copyOf}, which are shuffled anew in each JVM. */
     private static final String SHUFFLED = "java.util.ImmutableCollections$";
 
-    /** Their objects refer to whole schemas, which are no part of a key. */
-    private static final List<String> NOT_SEARCHED = List.of("org.apache.avro.Schema", "com.google.protobuf.");
+    private static final int MAX_ELEMENTS_TRIED = 20;
 
-    private static final ClassValue<List<Field>> FIELDS = new ClassValue<>() {
-        @Override
-        protected List<Field> computeValue(Class<?> type) {
-            return Stream.<Class<?>>iterate(type, each -> each != null, Class::getSuperclass)
-                    .takeWhile(each -> NOT_SEARCHED.stream().noneMatch(each.getName()::startsWith))
-                    .flatMap(each -> Stream.of(each.getDeclaredFields()))
-                    .filter(field -> (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0)
-                    .filter(field -> !field.isSynthetic() && field.trySetAccessible())
-                    .toList();
-        }
-    };
+    /** A hash table with this load factor keeps its one bucket, and so the order in which it was filled. */
+    private static final float ONE_BUCKET = 16;
 
-    private UnstableOrders() {}
+    /** A multiple of the size of any small hash table. */
+    private static final int SAME_BUCKET = 64;
 
-    /** The class of the first that it finds. */
-    static Optional<String> shownBy(Object key, byte[] bytes) {
-        List<String> found = new ArrayList<>(0);
-        visit(key, part -> {
-            Collection<?> elements =
-                    part instanceof Map<?, ?> map ? map.keySet() : part instanceof Set<?> set ? set : List.of();
-            if (elements.size() > 1 && isUnstable(part, elements) && show(bytes, elements)) {
-                found.add(part.getClass().getName());
+    private enum Verdict {
+        SORTS,
+        FOLLOWS,
+        UNKNOWN
+    }
+
+    /** @param orders of each of the key's collections that has the two elements */
+    private record Written(List<List<?>> orders, String bytes) {}
+
+    private final Function<Object, byte[]> serializer;
+    private final Map<List<Object>, Verdict> verdicts = new ConcurrentHashMap<>();
+
+    UnstableOrders(Function<Object, byte[]> serializer) {
+        this.serializer = serializer;
+    }
+
+    /** Says what is wrong with the first that it finds. */
+    Optional<String> objectionTo(Object key) {
+        List<Map.Entry<Object, List<Step>>> found = new ArrayList<>(0);
+        KeyParts.visit(key, (part, way) -> {
+            if (isUnstable(part)) {
+                found.add(Map.entry(part, List.copyOf(way)));
             }
         });
-        return found.stream().findFirst();
-    }
-
-    /** A hash table goes by an enum's address. */
-    private static boolean isUnstable(Object container, Collection<?> elements) {
-        return container.getClass().getName().startsWith(SHUFFLED)
-                || (!elements.spliterator().hasCharacteristics(Spliterator.ORDERED)
-                        && leavesOf(elements).stream().anyMatch(Enum.class::isInstance));
-    }
-
-    /** Other text in the key may repeat the elements' words, so the order in which they lie closest together counts. */
-    private static boolean show(byte[] bytes, Collection<?> elements) {
-        String text = new String(bytes, ISO_8859_1);
-        List<Object> sorted = new ArrayList<>(elements);
-        sorted.sort(Comparator.nullsFirst(UnstableOrders::compare));
-        return spanOf(elements, text) < spanOf(sorted, text);
-    }
-
-    @SuppressWarnings("unchecked") // They are of one class.
-    private static int compare(Object one, Object other) {
-        return one instanceof Comparable && classOf(one) == classOf(other)
-                ? ((Comparable<Object>) one).compareTo(other)
-                : leavesOf(one).toString().compareTo(leavesOf(other).toString());
-    }
-
-    private static Class<?> classOf(Object value) {
-        return value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
-    }
-
-    /** The length of the shortest stretch that has the elements' words in this order, or the highest number. */
-    private static int spanOf(Collection<?> elements, String text) {
-        List<String> words = leavesOf(elements).stream()
-                .map(leaf -> leaf instanceof Enum<?> constant ? constant.name() : leaf.toString())
-                .map(word -> new String(word.getBytes(UTF_8), ISO_8859_1))
-                .filter(word -> endOf(word, text, 0) > 0)
-                .toList();
-        int shortest = Integer.MAX_VALUE;
-        int first = words.isEmpty() ? -1 : endOf(words.get(0), text, 0);
-        for (; first >= 0; first = endOf(words.get(0), text, first)) {
-            int at = first;
-            for (int i = 1; i < words.size() && at >= 0; i++) {
-                at = endOf(words.get(i), text, at);
-            }
-            if (at < 0) {
-                break;
-            }
-            shortest = Math.min(shortest, at - first + words.get(0).length());
-        }
-        return shortest;
-    }
-
-    /** Where the word ends when it next stands alone, or -1. */
-    private static int endOf(String word, String text, int from) {
-        for (int at = text.indexOf(word, from); at >= 0 && !word.isEmpty(); at = text.indexOf(word, at + 1)) {
-            int end = at + word.length();
-            if (!continuesAWord(text, at - 1) && !continuesAWord(text, end)) {
-                return end;
+        for (Map.Entry<Object, List<Step>> place : found) {
+            Verdict verdict = verdicts.computeIfAbsent(
+                    place.getValue().stream().map(Step::kind).toList(), unused -> tryAt(place.getValue(), place.getKey()));
+            if (verdict != Verdict.SORTS) {
+                return Optional.of("The serde %s the key's %s in an order that differs in each JVM"
+                        .formatted(verdict == Verdict.FOLLOWS ? "writes" : "may write", place.getKey().getClass().getName()));
             }
         }
-        return -1;
+        return Optional.empty();
     }
 
-    private static boolean continuesAWord(String text, int at) {
-        return at >= 0
-                && at < text.length()
-                && (Character.isLetterOrDigit(text.charAt(at)) || "_-./".indexOf(text.charAt(at)) >= 0);
+    private static Collection<?> elementsOf(Object part) {
+        return part instanceof Map<?, ?> map ? map.keySet() : part instanceof Set<?> set ? set : List.of();
     }
 
-    private static List<Object> leavesOf(@Nullable Object value) {
-        List<Object> leaves = new ArrayList<>();
-        visit(value, part -> {
-            if (isLeaf(part)) {
-                leaves.add(part);
+    /** A hash table goes by an enum's address. A wrapper may hide such a table, or an {@code EnumSet}, whose order every JVM shares. */
+    private static boolean isUnstable(Object part) {
+        Collection<?> elements = elementsOf(part);
+        if (elements.size() < 2 || part.getClass().getName().startsWith(SHUFFLED)) {
+            return elements.size() > 1;
+        }
+        return !elements.spliterator().hasCharacteristics(Spliterator.ORDERED)
+                && (part instanceof HashMap || part instanceof HashSet || !areConstantsInOrder(elements))
+                && holdsAnEnum(elements);
+    }
+
+    @SuppressWarnings("EnumOrdinal") // It is the order of an EnumSet.
+    private static boolean areConstantsInOrder(Collection<?> elements) {
+        int last = -1;
+        for (Object element : elements) {
+            if (!(element instanceof Enum<?> constant) || constant.ordinal() <= last) {
+                return false;
             }
-        });
-        return leaves;
-    }
-
-    private static boolean isLeaf(Object value) {
-        return value instanceof CharSequence
-                || value instanceof Enum
-                || (value instanceof Comparable && value.getClass().getName().startsWith("java."));
-    }
-
-    private static void visit(@Nullable Object root, Consumer<Object> visitor) {
-        visit(root, visitor, Collections.newSetFromMap(new IdentityHashMap<>(4)));
-    }
-
-    private static void visit(@Nullable Object value, Consumer<Object> visitor, Set<Object> seen) {
-        if (value != null && isLeaf(value)) {
-            visitor.accept(value);
-        } else if (value != null && seen.add(value)) {
-            visitor.accept(value);
-            partsOf(value).forEach(part -> visit(part, visitor, seen));
+            last = constant.ordinal();
         }
+        return true;
     }
 
-    private static Collection<?> partsOf(Object value) {
-        if (value instanceof Collection<?> elements) {
-            return elements;
-        } else if (value instanceof Object[] array) {
-            return Arrays.asList(array);
-        } else if (value instanceof Optional<?> optional) {
-            return optional.stream().toList();
+    private static boolean holdsAnEnum(Collection<?> elements) {
+        boolean[] holds = {false};
+        KeyParts.visit(elements, (part, way) -> holds[0] |= part instanceof Enum);
+        return holds[0];
+    }
+
+    private Verdict tryAt(List<Step> way, Object part) {
+        List<Object> candidates = candidatesFor(elementsOf(part));
+        for (int second = 1; second < candidates.size(); second++) {
+            for (int first = 0; first < second; first++) {
+                Optional<Written> one = write(way, part, candidates.get(first), candidates.get(second));
+                Optional<Written> other = write(way, part, candidates.get(second), candidates.get(first));
+                if (one.isPresent() && other.isPresent() && !one.get().orders.equals(other.get().orders)) {
+                    return one.get().bytes.equals(other.get().bytes) ? Verdict.SORTS : Verdict.FOLLOWS;
+                }
+            }
         }
-        List<Object> parts = new ArrayList<>();
-        if (value instanceof Map<?, ?> map) {
-            parts.addAll(map.keySet());
-            parts.addAll(map.values());
-            return parts;
+        return Verdict.UNKNOWN;
+    }
+
+    /** A record's constructor may copy its collection. Two elements then keep the order that they came in only if their hashes collide. */
+    private static List<Object> candidatesFor(Collection<?> elements) {
+        Set<Object> candidates = new LinkedHashSet<>();
+        Object sample = elements.stream().filter(Objects::nonNull).findFirst().orElseThrow();
+        if (sample instanceof String text) {
+            candidates.addAll(List.of(text + "an", text + "c0"));
+        } else if (sample instanceof Integer number) {
+            candidates.addAll(List.of(number, number ^ SAME_BUCKET));
+        } else if (sample instanceof Long number) {
+            candidates.addAll(List.of(number, number ^ SAME_BUCKET));
+        } else if (sample instanceof Enum<?> constant) {
+            candidates.addAll(List.of(constant.getDeclaringClass().getEnumConstants()));
         }
+        candidates.addAll(elements);
+        return candidates.stream().filter(Objects::nonNull).limit(MAX_ELEMENTS_TRIED).toList();
+    }
+
+    /** Empty if the key's classes or the serializer refuse these elements. */
+    private Optional<Written> write(List<Step> way, Object part, Object first, Object second) {
+        Deque<Runnable> undo = new ArrayDeque<>();
         try {
-            for (Field field : FIELDS.get(value.getClass())) {
-                parts.add(field.get(value));
-            }
-        } catch (IllegalAccessException e) {
-            throw new AssertionError(e);
+            Object key = KeyParts.replace(way, part, pairLike(part, first, second), undo);
+            List<List<?>> orders = new ArrayList<>();
+            KeyParts.visit(key, (each, unused) -> {
+                Collection<?> elements = elementsOf(each);
+                if (elements.size() == 2 && Set.of(first, second).equals(new HashSet<>(elements))) {
+                    orders.add(List.copyOf(elements));
+                }
+            });
+            return Optional.of(new Written(orders, Arrays.toString(serializer.apply(key))));
+        } catch (UnknownSchemaException outage) {
+            throw outage;
+        } catch (ReflectiveOperationException | RuntimeException refused) {
+            return Optional.empty();
+        } finally {
+            undo.forEach(Runnable::run);
         }
-        return parts;
+    }
+
+    /** It is of a class that promises no order, since a serializer may keep the order of one that does. */
+    private static Object pairLike(Object part, Object first, Object second) {
+        if (part instanceof Map<?, ?> map) {
+            Object value = map.values().iterator().next();
+            Map<Object, Object> pair = new HashMap<>(1, ONE_BUCKET);
+            pair.put(first, value);
+            pair.put(second, value);
+            return pair;
+        }
+        Set<Object> pair = new HashSet<>(1, ONE_BUCKET);
+        pair.add(first);
+        pair.add(second);
+        return pair;
     }
 }

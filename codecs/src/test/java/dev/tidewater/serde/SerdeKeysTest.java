@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import dev.tidewater.api.Codec;
@@ -24,7 +27,6 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 
-/** The collections here have so many elements that no JVM shuffles them into their sorted order. */
 class SerdeKeysTest {
     record Series(String name, Map<String, String> labels) {}
 
@@ -33,6 +35,36 @@ class SerdeKeysTest {
     record Tag(String name) {}
 
     record Tagged(List<Set<Tag>> tags) {}
+
+    record Copied(String name, Map<String, String> labels) {
+        Copied {
+            labels = Map.copyOf(labels);
+        }
+    }
+
+    record Nested(Map<String, List<Copied>> byZone) {}
+
+    record OneSorted(@JsonPropertyOrder(alphabetic = true) Map<String, String> sorted, Map<String, String> other) {}
+
+    enum Right {
+        @JsonProperty("read")
+        READ,
+        @JsonProperty("write")
+        WRITE
+    }
+
+    record Grant(Set<Right> rights) {}
+
+    record Fixed(Set<String> sides) {
+        Fixed {
+            sides = Set.of("left", "right");
+        }
+    }
+
+    static final class Bean {
+        @JsonProperty
+        final Map<String, String> labels = Map.of("a", "1", "b", "2");
+    }
 
     private static final ObjectMapper PLAIN = new ObjectMapper();
     private static final ObjectMapper SORTING =
@@ -78,13 +110,58 @@ class SerdeKeysTest {
     }
 
     @Test
+    void norDoesALongValueInARecordThatCopiesItsMap() throws IOException {
+        for (int i = 0; i < 20; i++) {
+            Copied key = new Copied("cpu", Map.of("name", "api", "pod" + i, "checkout-frontend-7d9f8c6b5-x2k40"));
+            Nested nested = new Nested(new TreeMap<>(Map.of("north", List.of(key))));
+
+            assertThat(codec(Copied.class, SORTING).forKeys().encode(key)).isEqualTo(SORTING.writeValueAsBytes(key));
+            assertThat(codec(Nested.class, SORTING).forKeys().encode(nested)).isEqualTo(SORTING.writeValueAsBytes(nested));
+            assertWaits(Copied.class, key);
+            assertWaits(Nested.class, nested);
+        }
+    }
+
+    @Test
+    void enumsAreFoundWhateverTheyAreWrittenAs() {
+        assertWaits(Grant.class, new Grant(new HashSet<>(List.of(Right.values()))));
+    }
+
+    @Test
+    void eachPlaceInAKeyIsTriedByItself() {
+        Map<String, String> shuffled = Map.copyOf(labels(2));
+        Codec<OneSorted> keys = codec(OneSorted.class, PLAIN).forKeys();
+
+        assertThat(keys.encode(new OneSorted(shuffled, Map.of()))).isNotEmpty();
+        assertThatThrownBy(() -> keys.encode(new OneSorted(shuffled, shuffled)))
+                .isInstanceOf(UnknownSchemaException.class);
+    }
+
+    @Test
+    void anObjectThatIsNoRecordIsLeftAsItWas() throws IOException {
+        Bean key = new Bean();
+
+        assertThat(codec(Bean.class, SORTING).forKeys().encode(key)).isEqualTo(SORTING.writeValueAsBytes(new Bean()));
+        assertWaits(Bean.class, key);
+        assertThat(key.labels).isEqualTo(new Bean().labels);
+    }
+
+    @Test
+    void aKeyWaitsIfNoTrialCanBeMade() {
+        assertThatThrownBy(() -> codec(Fixed.class, PLAIN).forKeys().encode(new Fixed(Set.of())))
+                .hasMessageContaining("may write");
+    }
+
+    @Test
     void anOrderThatEveryJvmSharesKeepsItsBytes() throws IOException {
         for (Map<String, String> labels : List.of(labels(30), new HashMap<>(labels(30)), Map.of("a", "b"))) {
             Series key = new Series("m", labels);
             assertThat(codec(Series.class, PLAIN).forKeys().encode(key)).isEqualTo(PLAIN.writeValueAsBytes(key));
         }
         Season summer = new Season(EnumSet.of(Month.JUNE, Month.JULY, Month.AUGUST));
-        assertThat(codec(Season.class, PLAIN).forKeys().encode(summer)).isEqualTo(PLAIN.writeValueAsBytes(summer));
+        for (Season key : List.of(summer, new Season(Collections.unmodifiableSet(summer.months())))) {
+            assertThat(codec(Season.class, PLAIN).forKeys().encode(key)).isEqualTo(PLAIN.writeValueAsBytes(summer));
+        }
     }
 
     @Test

@@ -40,9 +40,9 @@ public final class CanonicalKeys {
                                 != writer.canonicalKeys().contains(place)))
                 .findFirst()
                 .map(place -> reader.canonicalKeys().contains(place)
-                        ? "it would sort the keys of %s, which are stored as they were given. Add withUnsortedSets() to their codec. Or export a savepoint with the old code, add \"sort_keys\":true to its first line, and import that with this code"
+                        ? "it would sort the keys of %s, which are stored as they were given. Add withUnsortedSets() to their codec, or for Protobuf withUnsortedMaps(). Or export a savepoint with the old code, add \"sort_keys\":true to its first line, and import that with this code"
                                 .formatted(place)
-                        : "it would not sort the keys of %s, which are stored sorted. Leave withUnsortedSets() out of their codec, and build the job with this release's tidewater-codecs"
+                        : "it would not sort the keys of %s, which are stored sorted. Leave withUnsortedSets() and withUnsortedMaps() out of their codec, and build the job with this release's tidewater-codecs"
                                 .formatted(place));
     }
 
