@@ -65,6 +65,7 @@
 - [What a first touch brings](decisions/first-touch.md)
 - [Flat keys: a small key's pages in one array](decisions/flat-keys.md)
 - [Floods from callers with no token](decisions/floods.md)
+- [A floor that is ahead stays its key's own](decisions/floors-that-are-ahead.md)
 - [Forgotten producers and wrong clocks](decisions/forgotten-producers.md)
 - [Fuzzing](decisions/fuzzing.md)
 - [Deleting what nobody needs](decisions/garbage.md)
@@ -106,6 +107,7 @@
 - [Only evidence moves the input clock](decisions/only-evidence-moves-the-input-clock.md)
 - [Operations in the fault check, and Kafka 3.9](decisions/operations-in-chaos.md)
 - [Outputs whose records are gone](decisions/outputs-without-evidence.md)
+- [An overdue timer finds its place by the ticks](decisions/overdue-timers-go-by-the-ticks.md)
 - [Overlapping a range's flushes](decisions/overlapping-flushes.md)
 - [Our own Kafka client, on NetworkClient](decisions/own-kafka-client.md)
 - [Pacing](decisions/pacing.md)
@@ -298,6 +300,7 @@
 - [C7. A job kept the input topic of its first controller, and was healthy while it ignored the topic that its code named](bugs/bug-C7-first-controllers-input.md)
 - [C8. After `accept-store`, the savepoint that a job still read was shown as unused](bugs/bug-C8-lost-claim.md)
 - [C9. A job that was restored on other partitions could not start once its unused savepoint was deleted](bugs/bug-C9-early-deletion.md)
+- [CD5. One call with no cut took the cuts of other keys' late timers](bugs/bug-CD5-a-backfill-takes-the-cut-of-other-timers.md)
 - [CD6. A new broadcast table has no ticks until the controllers have the new code](bugs/bug-CD6-a-first-broadcast-table-before-the-controllers-have-it.md)
 - [CD8. An unanswered question made timers pass a readable backlog](bugs/bug-CD8-timers-pass-a-readable-backlog.md)
 - [CH1. A change that drops a join lost the events that it held](bugs/bug-CH1-dropped-join.md)
@@ -642,6 +645,7 @@
 - [OD6. Behind an idle partition, a backlog sees later broadcast rows](bugs/bug-OD6-an-idle-table-gives-a-backlog-later-rows.md)
 - [OD7. Early results gave the closed windows of a backlog later broadcast rows](bugs/bug-OD7-early-results-give-closed-windows-later-rows.md)
 - [OD8. One event that came before its broadcast row gives a whole backlog later rows](bugs/bug-OD8-one-missing-row-gives-all-keys-later-rows.md)
+- [OD8b. Thousands of keys that saw ahead give the rest of a backlog later rows](bugs/bug-OD8b-too-many-keys-ahead.md)
 - [OD9. After a growth, a sender that used the old number of partitions gave other keys later broadcast rows](bugs/bug-OD9-a-stale-sender-gives-other-keys-later-rows.md)
 - [OP1. An import lost the records that waited for their turns](bugs/bug-OP1-an-import-loses-held-records.md)
 - [OP2. A change of the graph lost or repeated the results of held records](bugs/bug-OP2-a-change-of-the-graph-loses-held-records.md)
@@ -766,14 +770,15 @@
 - [SV4. Copying back did not mend a savepoint that had lost its manifest and a shared file](bugs/bug-SV4-copy-back-without-a-manifest.md)
 - [SV5. A listing without a size ended a command with a NullPointerException](bugs/bug-SV5-listing-without-a-size.md)
 - [SX1. A scan cannot pass a key of 50 kB](bugs/bug-SX1-a-scan-cannot-pass-a-long-key.md)
-- [SX2. After a move in a backlog, later events cancel timers](bugs/bug-SX2-later-events-after-a-move.md)
+- [SX2. After a move in a backlog, later events cancelled timers](bugs/bug-SX2-later-events-after-a-move.md)
 - [SX2a. An event of a faster source can cancel a timer that was due before it](bugs/bug-SX2a-later-events-from-a-faster-source.md)
-- [SX3. In a long backlog, later events cancel timers](bugs/bug-SX3-later-events-in-a-long-backlog.md)
+- [SX3. In a long backlog, later events cancelled timers](bugs/bug-SX3-later-events-in-a-long-backlog.md)
 - [SX4. A growth stalls, and then blocks, if a broadcast table has a long history](bugs/bug-SX4-a-loading-worker-is-given-ranges.md)
 - [SX5. A walk over a map can take quadratic time, and count as hung](bugs/bug-SX5-a-walk-after-many-puts-is-quadratic.md)
 - [T1. A deposed controller left a savepoint's pause standing](bugs/bug-T1-abandoned-cut-stays-paused.md)
 - [TA1. An import let a time to live change its clock](bugs/bug-TA1-import-changes-a-clock.md)
 - [TA10. A JSON tree as a key had one state for each order of its fields](bugs/bug-TA10-json-trees-as-keys.md)
+- [TA1b. After `--give-up`, a partition could stay without a leader for good](bugs/bug-TA1b-a-partition-stays-leaderless-after-giving-up.md)
 - [TA2. The new rules for JSON inputs refused sound records](bugs/bug-TA2-sound-json-inputs-refused.md)
 - [TA3. Four losses passed `JsonCodec`'s comparison](bugs/bug-TA3-json-losses-that-passed.md)
 - [TA4. Three losses passed `AvroCodec`'s check](bugs/bug-TA4-avro-losses-that-passed.md)
@@ -799,6 +804,7 @@
 - [TC5. Before the first watermark, state that a processing-time timer wrote expired at once](bugs/bug-TC5-state-expires-before-the-first-watermark.md)
 - [TC6. An upsert topic ended on a key's old value if the key left the cache in mid-commit](bugs/bug-TC6-an-upsert-goes-back-after-an-eviction.md)
 - [TD1. `replace-journal --go-back` waited for ever for a savepoint whose worker had died](bugs/bug-TD1-savepoint-with-no-copier.md)
+- [TD2. A new leader's autoscaler shrank a blocked job to the workers that were alive](bugs/bug-TD2-a-new-leader-shrinks-a-blocked-job.md)
 - [TE1. Compaction during the first load of an `asTable()` gave a wrong join](bugs/bug-TE1-as-table-in-a-backlog.md)
 - [TE2. A late row was mapped once for each join](bugs/bug-TE2-late-row-mapped-twice.md)
 - [TE4. A join replaced the author's own `onLate`](bugs/bug-TE4-on-late-replaced.md)

@@ -88,6 +88,7 @@ public final class RangeLookups {
         this.tables = new RecordedTables(
                 copies.readBy(stage),
                 shared.clock,
+                () -> shared.joins.has(Feature.BACKFILL_BY_TABLE),
                 start.broadcastPast().filter(BroadcastPast::hasBegun),
                 createdMillis);
         this.stamps = new StampRule(stage, stageNumber, tables, joins, shared.clock, progress, lastPast);
@@ -164,7 +165,7 @@ public final class RangeLookups {
                     BroadcastTable<K, V> table, Consumer<RuntimeException> onRefusal) {
                 LookupTime time = stamps.timeOf(stamps.sourceOf(records, index));
                 TableView view = goesByCuts()
-                        ? cutOf(turns.ofRecord(partition, records, index), time, tables.cutAt(tables.sinceMillis()))
+                        ? cutOf(turns.ofRecord(partition, records, index), time, tables.firstCut())
                         : new TableView.ByStamps(time.onClockAheadBy(tables.aheadMillis()));
                 return rows(table, view, onRefusal);
             }
@@ -202,10 +203,14 @@ public final class RangeLookups {
         return goesByCuts() && namesEveryTable(turn.cut());
     }
 
-    /** Says that a call has taken effect in which a join has held such an event. */
-    void onHeldByJoin(int hash, Turn fixed) {
+    /**
+     * Says that a call has taken effect in which a join has held such an event.
+     *
+     * @param inOrder as for {@link #onSeen}
+     */
+    void onHeldByJoin(int hash, Turn fixed, TableCut inOrder) {
         if (goesByCuts() && !tables.copies().isEmpty()) {
-            seen.raise(hash, Track.ANY, fixed.cut());
+            raiseFloor(hash, Track.ANY, fixed.cut(), inOrder, false);
         }
     }
 
@@ -227,7 +232,7 @@ public final class RangeLookups {
                 table.topic(), stage.name(), joins.has(Feature.WITHDRAWN_JOIN_ORDERS), onRefusal);
         return switch (view) {
             case TableView.ByStamps(LookupTime time) ->
-                isBackfillOrPrompt(time) ? rows.latest(onRefusal) : rows.asOf(time, tables.of(copy), asker);
+                isBackfillOrPrompt(time, copy) ? rows.latest(onRefusal) : rows.asOf(time, tables.of(copy), asker);
             case TableView.ByCut(TableCut cut, TableCut stamped, LookupTime time) ->
                 copy.partOf(cut)
                         .map(ends -> rows.at(ends, copy.partOf(stamped), time, tables.of(copy), asker))
@@ -248,8 +253,12 @@ public final class RangeLookups {
         };
     }
 
-    /** Says that a call has taken effect which looked at the tables. Both kinds of floor rise, since an operator may switch between them. */
-    void onSeen(int hash, Track track, Turn turn, TableView view) {
+    /**
+     * Says that a call has taken effect which looked at the tables. Both kinds of floor rise, since an operator may switch between them.
+     *
+     * @param inOrder the cut that the call would have had but for its key, a failure or a gap. What it saw beyond that binds only its key
+     */
+    void onSeen(int hash, Track track, TableCut inOrder, TableView view, boolean isRetry) {
         switch (view) {
             case TableView.ByStamps(LookupTime time) -> {
                 stamps.onSeen(hash, time);
@@ -259,16 +268,31 @@ public final class RangeLookups {
                 TableCut whole = cut;
                 long millis = 0;
                 for (TableCopy<?, ?> copy : tables.copies()) {
-                    millis = Math.max(millis, copy.latestChangeMillisIn(cut));
+                    if (!tables.isBeforeTheStartOf(copy, time)) {
+                        millis = Math.max(millis, copy.latestChangeMillisIn(cut));
+                    }
                     whole = copy.isShown() && copy.partOf(cut).isEmpty()
                             ? copy.latestCut().orElse(whole)
                             : whole;
                 }
-                if (!track.equals(Track.JOINED) || !turn.cut().includes(whole)) {
-                    seen.raise(hash, track, whole);
+                boolean isInOrder = inOrder.includes(whole);
+                if (isInOrder || !seen.of(hash, track).includes(whole)) {
+                    stamps.onSeen(hash, cut.tables().isEmpty() ? time : LookupTime.at(millis, false));
                 }
-                stamps.onSeen(hash, cut.tables().isEmpty() ? time : LookupTime.at(millis, false));
+                if (isInOrder && track.equals(Track.JOINED)) {
+                    seen.onJoined(whole);
+                } else {
+                    raiseFloor(hash, track, whole, inOrder, isRetry);
+                }
             }
+        }
+    }
+
+    private void raiseFloor(int hash, Track track, TableCut cut, TableCut inOrder, boolean isRetry) {
+        if (inOrder.includes(cut)) {
+            seen.raise(hash, track, cut);
+        } else if (hash != CallLookups.NO_KEY) {
+            seen.raiseAhead(hash, track, cut, isRetry);
         }
     }
 
@@ -276,8 +300,8 @@ public final class RangeLookups {
         return givesTurns() && joins.orderOf(stageNumber).isEmpty() && stamps.isReady();
     }
 
-    private boolean isBackfillOrPrompt(LookupTime time) {
-        return time.isLatest() || time.untilMillis() <= tables.sinceMillis();
+    private boolean isBackfillOrPrompt(LookupTime time, TableCopy<?, ?> copy) {
+        return time.isLatest() || time.untilMillis() <= tables.sinceMillis() || tables.isBeforeTheStartOf(copy, time);
     }
 
     private TableView cutOf(Turn turn, LookupTime byStamps, TableCut floor) {
@@ -295,7 +319,7 @@ public final class RangeLookups {
                     .orElse(TableCut.NONE);
             if (turn.upTo().isEmpty() && !most.tables().isEmpty()) {
                 cut = cut.orElse(most);
-            } else if (!isBackfillOrPrompt(time)) {
+            } else if (!isBackfillOrPrompt(time, copy)) {
                 TableCut guess = copy.cutAt(time.millis(), Optional.of(tables.of(copy)));
                 stamped = stamped.orElse(guess);
                 cut = cut.orElse(guess.earlierOf(most));
