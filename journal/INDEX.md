@@ -788,10 +788,13 @@
 - [TA8. `--same-key-bytes` stranded imported state](bugs/bug-TA8-vouching-strands-imported-state.md)
 - [TA9. `import --start latest` replayed a topic onto imported counts](bugs/bug-TA9-latest-replays-onto-imported-state.md)
 - [TB1. Compaction during a table's first load gave wrong joins](bugs/bug-TB1-table-in-a-backlog.md)
+- [TB1a. The check of a serde's order guessed, and erred both ways](bugs/bug-TB1a-a-serdes-order-was-guessed.md)
 - [TB2. The way out of a blocked `joinAsOf` table blocked again](bugs/bug-TB2-way-out-blocks-again.md)
 - [TB3. A leader that was paused at a growth logged an old cut](bugs/bug-TB3-a-paused-leaders-cut.md)
 - [TB4. A backlog over two growths sent sound events to the late topic](bugs/bug-TB4-two-growths-in-a-backlog.md)
+- [TB4a. A Protobuf key that was read as a `DynamicMessage` had one state for each order of its map](bugs/bug-TB4a-a-dynamic-messages-map.md)
 - [TB5. After a growth, a key's late record could overtake its earlier one](bugs/bug-TB5-late-record-overtakes-after-a-growth.md)
+- [TB5a. A broadcast table that an upgrade added merged rows with an unread field](bugs/bug-TB5a-an-added-table-merges-rows.md)
 - [TB6. By arrival, one early stamp gave its key's whole backlog the latest row](bugs/bug-TB6-an-early-stamp-spoils-a-backlog.md)
 - [TB7. After an upgrade, a new growth counted events that were late in their own partition](bugs/bug-TB7-a-partition-from-level-two.md)
 - [TB8. With steppingAtMost, a backlog over a growth sent sound events to the late topic](bugs/bug-TB8-steps-from-the-floor.md)
@@ -940,6 +943,7 @@
 - [US3. The load policy shrank jobs that were behind or blind, and grew one that was blocked](bugs/bug-US3-autoscaler-does-harm.md)
 - [UW1. A held record's dead letter was an internal frame](bugs/bug-UW1-a-held-records-dead-letter.md)
 - [UW2. An accepted upgrade that gives a source its first state blocks every partition](bugs/bug-UW2-a-first-state-blocks-every-partition.md)
+- [UW2a. A source's first state still blocks it where it cannot be re-keyed](bugs/bug-UW2a-a-first-state-that-cannot-be-rekeyed.md)
 - [UW3. The advice for a re-keyed function's first timer ends in a blocked job](bugs/bug-UW3-advice-for-a-first-timer-ends-in-a-blocked-job.md)
 - [UW4. The topic that Tidewater makes for a broadcast table keeps its changes for only an hour](bugs/bug-UW4-a-tables-topic-keeps-only-an-hour.md)
 - [UW5. The advice for starting a stopped job with a new graph hangs](bugs/bug-UW5-a-new-graph-for-a-job-that-is-down.md)

@@ -28,7 +28,8 @@ final class DynamicMaps {
     private static boolean hasMap(Descriptor type, Set<Descriptor> seen) {
         return seen.add(type)
                 && type.getFields().stream()
-                        .anyMatch(field -> field.isMapField() || (isMessage(field) && hasMap(field.getMessageType(), seen)));
+                        .anyMatch(field ->
+                                field.isMapField() || (isMessage(field) && hasMap(field.getMessageType(), seen)));
     }
 
     private static Message sortedMessage(Message message) {
@@ -37,7 +38,12 @@ final class DynamicMaps {
             if (field.isMapField()) {
                 sorted.setField(field, sortedEntries(field.getMessageType(), (List<?>) value));
             } else if (isMessage(field) && field.isRepeated()) {
-                sorted.setField(field, ((List<?>) value).stream().map(each -> sortedMessage((Message) each)).toList());
+                sorted.setField(
+                        field,
+                        ((List<?>) value)
+                                .stream()
+                                        .map(each -> sortedMessage((Message) each))
+                                        .toList());
             } else if (isMessage(field)) {
                 sorted.setField(field, sortedMessage((Message) value));
             }

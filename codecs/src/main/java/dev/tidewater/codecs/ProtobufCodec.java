@@ -67,7 +67,8 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
         this.isForKeys = isForKeys;
         this.forKeys = isForKeys
                 ? this
-                : new ProtobufCodec<>(parser, unknownKeyFields, readsFiveByteNegatives, readsMergedMessages, true, maps);
+                : new ProtobufCodec<>(
+                        parser, unknownKeyFields, readsFiveByteNegatives, readsMergedMessages, true, maps);
         this.canonical = isForKeys && maps == Maps.UNTIL_CANONICAL && HAS_DESCRIPTORS && DynamicMaps.mayBeIn(empty())
                 ? with(Maps.SORTED)
                 : this;
@@ -108,7 +109,8 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
     }
 
     private ProtobufCodec<T> with(Maps order) {
-        return new ProtobufCodec<>(parser, unknownKeyFields, readsFiveByteNegatives, readsMergedMessages, isForKeys, order);
+        return new ProtobufCodec<>(
+                parser, unknownKeyFields, readsFiveByteNegatives, readsMergedMessages, isForKeys, order);
     }
 
     @Override

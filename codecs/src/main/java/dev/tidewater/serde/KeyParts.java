@@ -136,7 +136,8 @@ final class KeyParts {
         List<Object> elements = new ArrayList<>(elementsOf(holder).orElseThrow());
         elements.replaceAll(element -> swap(element, old, other));
         if (holder instanceof Object[]) {
-            return elements.toArray((Object[]) Array.newInstance(holder.getClass().getComponentType(), 0));
+            return elements.toArray(
+                    (Object[]) Array.newInstance(holder.getClass().getComponentType(), 0));
         } else if (holder instanceof Optional) {
             return Optional.of(other);
         }

@@ -156,7 +156,8 @@ public final class SerdeCodec<T> implements Codec<T> {
             // No verdict on a schema picks a record by this header.
             throw new UnknownSchemaException(
                     new byte[] {(byte) ~bytes[0]},
-                    unstable.get() + ", so its state could be lost in a move. Upgrade to a key that holds a TreeMap or a TreeSet"
+                    unstable.get()
+                            + ", so its state could be lost in a move. Upgrade to a key that holds a TreeMap or a TreeSet"
                             + ", or to a serializer that sorts");
         }
         return bytes;

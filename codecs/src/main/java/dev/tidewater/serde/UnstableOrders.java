@@ -62,10 +62,13 @@ final class UnstableOrders {
         });
         for (Map.Entry<Object, List<Step>> place : found) {
             Verdict verdict = verdicts.computeIfAbsent(
-                    place.getValue().stream().map(Step::kind).toList(), unused -> tryAt(place.getValue(), place.getKey()));
+                    place.getValue().stream().map(Step::kind).toList(),
+                    unused -> tryAt(place.getValue(), place.getKey()));
             if (verdict != Verdict.SORTS) {
                 return Optional.of("The serde %s the key's %s in an order that differs in each JVM"
-                        .formatted(verdict == Verdict.FOLLOWS ? "writes" : "may write", place.getKey().getClass().getName()));
+                        .formatted(
+                                verdict == Verdict.FOLLOWS ? "writes" : "may write",
+                                place.getKey().getClass().getName()));
             }
         }
         return Optional.empty();
@@ -132,7 +135,10 @@ final class UnstableOrders {
             candidates.addAll(List.of(constant.getDeclaringClass().getEnumConstants()));
         }
         candidates.addAll(elements);
-        return candidates.stream().filter(Objects::nonNull).limit(MAX_ELEMENTS_TRIED).toList();
+        return candidates.stream()
+                .filter(Objects::nonNull)
+                .limit(MAX_ELEMENTS_TRIED)
+                .toList();
     }
 
     /** Empty if the key's classes or the serializer refuse these elements. */

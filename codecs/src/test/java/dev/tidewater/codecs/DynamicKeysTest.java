@@ -30,7 +30,8 @@ class DynamicKeysTest {
 
     @Test
     void soDoesItWithARegistry() {
-        Codec<DynamicMessage> keys = STRUCTS.in(SchemaRegistry.inMemory()).forKeys().canonical();
+        Codec<DynamicMessage> keys =
+                STRUCTS.in(SchemaRegistry.inMemory()).forKeys().canonical();
 
         assertThat(keys.encode(read(STRUCTS, FORWARD))).isEqualTo(keys.encode(read(STRUCTS, BACKWARD)));
     }
@@ -40,24 +41,31 @@ class DynamicKeysTest {
         Codec<DynamicMessage> kept = STRUCTS.withUnsortedMaps().forKeys();
 
         assertThat(KeySpelling.mattersTo(kept)).isFalse();
-        assertThat(respelt(kept, FORWARD)).isEqualTo(respelt(STRUCTS.forKeys(), FORWARD)).isNotEqualTo(respelt(kept, BACKWARD));
+        assertThat(respelt(kept, FORWARD))
+                .isEqualTo(respelt(STRUCTS.forKeys(), FORWARD))
+                .isNotEqualTo(respelt(kept, BACKWARD));
     }
 
     @Test
     void noOtherKeyIsConcerned() {
-        assertThat(KeySpelling.mattersTo(dynamic(Timestamp.getDefaultInstance()).forKeys())).isFalse();
-        assertThat(KeySpelling.mattersTo(ProtobufCodec.of(Struct.parser()).forKeys())).isFalse();
+        assertThat(KeySpelling.mattersTo(dynamic(Timestamp.getDefaultInstance()).forKeys()))
+                .isFalse();
+        assertThat(KeySpelling.mattersTo(ProtobufCodec.of(Struct.parser()).forKeys()))
+                .isFalse();
     }
 
     private static ProtobufCodec<DynamicMessage> dynamic(Message type) {
-        return ProtobufCodec.of(DynamicMessage.getDefaultInstance(type.getDescriptorForType()).getParserForType());
+        return ProtobufCodec.of(
+                DynamicMessage.getDefaultInstance(type.getDescriptorForType()).getParserForType());
     }
 
     private static Struct labels(List<String> names) {
         Struct.Builder inner = Struct.newBuilder();
-        names.forEach(name -> inner.putFields(name, Value.newBuilder().setStringValue(name).build()));
+        names.forEach(name ->
+                inner.putFields(name, Value.newBuilder().setStringValue(name).build()));
         Value list = Value.newBuilder()
-                .setListValue(ListValue.newBuilder().addValues(Value.newBuilder().setStructValue(inner)))
+                .setListValue(
+                        ListValue.newBuilder().addValues(Value.newBuilder().setStructValue(inner)))
                 .build();
         Struct.Builder outer = Struct.newBuilder();
         names.forEach(name -> outer.putFields(name, list));

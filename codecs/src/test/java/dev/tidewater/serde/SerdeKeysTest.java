@@ -4,9 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Collections;
-import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import dev.tidewater.api.Codec;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Month;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -116,7 +116,8 @@ class SerdeKeysTest {
             Nested nested = new Nested(new TreeMap<>(Map.of("north", List.of(key))));
 
             assertThat(codec(Copied.class, SORTING).forKeys().encode(key)).isEqualTo(SORTING.writeValueAsBytes(key));
-            assertThat(codec(Nested.class, SORTING).forKeys().encode(nested)).isEqualTo(SORTING.writeValueAsBytes(nested));
+            assertThat(codec(Nested.class, SORTING).forKeys().encode(nested))
+                    .isEqualTo(SORTING.writeValueAsBytes(nested));
             assertWaits(Copied.class, key);
             assertWaits(Nested.class, nested);
         }

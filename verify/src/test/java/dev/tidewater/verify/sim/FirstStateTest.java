@@ -76,9 +76,10 @@ class FirstStateTest {
 
         assertThat(refusals).isEmpty();
         assertThat(job.healthyResults(before + sent))
-                .containsExactlyInAnyOrderElementsOf(IntStream.concat(IntStream.range(0, before), IntStream.range(0, sent))
-                        .mapToObj(Integer::toString)
-                        .toList());
+                .containsExactlyInAnyOrderElementsOf(
+                        IntStream.concat(IntStream.range(0, before), IntStream.range(0, sent))
+                                .mapToObj(Integer::toString)
+                                .toList());
         assertThat(job.status().stages()).map(stage -> stage.name()).contains("in.as-sent");
     }
 

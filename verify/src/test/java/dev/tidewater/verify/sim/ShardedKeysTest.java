@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
@@ -10,12 +11,14 @@ import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.KeyFieldChecks;
 import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +101,32 @@ class ShardedKeysTest extends StagedSavepoints {
         pass(60);
 
         assertGoesOn();
+    }
+
+    @Test
+    void aTableThatAnUpgradeAddsIsCheckedUnlessEarlierCodeMayHaveMergedItsRows() {
+        JobSchema none = lookingUp();
+        JobSchema unchecked = lookingUp(new BroadcastTable<>("rows", new Ids(), Codecs.STRING));
+        JobSchema checked = lookingUp(new BroadcastTable<>("rows", new CheckingIds(), Codecs.STRING));
+        JobSchema released = none.withKeyFieldChecks(List.of());
+
+        for (UnaryOperator<JobSchema> past :
+                List.<UnaryOperator<JobSchema>>of(it -> it, it -> it.carriedOverTo(checked))) {
+            assertThat(KeyFieldChecks.keptBy(checked, List.of(past.apply(none), checked)))
+                    .containsExactly("in reads rows");
+            assertThat(KeyFieldChecks.keptBy(checked, List.of(past.apply(unchecked), checked)))
+                    .isEmpty();
+            assertThat(KeyFieldChecks.keptBy(checked, List.of(past.apply(released), checked)))
+                    .isEmpty();
+        }
+    }
+
+    private static JobSchema lookingUp(BroadcastTable<?, ?>... tables) {
+        return JobSchema.of(
+                Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
+                        .readingBroadcast(tables)
+                        .process((_, _, _) -> {}),
+                List.of());
     }
 
     private void beginWithoutTheCheck() {

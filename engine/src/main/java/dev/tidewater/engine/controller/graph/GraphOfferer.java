@@ -176,8 +176,9 @@ public final class GraphOfferer {
             next.refusal = Optional.of(why);
         };
         // A stage that resumes takes all that is known of its input from the one that it replaces.
-        IntPredicate isNew = stage -> diff.ownerOfRangesFor(job.stages().get(stage).name()).isEmpty()
-                && !diff.replacements().resumes(job.stages().get(stage).name());
+        IntPredicate isNew =
+                stage -> diff.ownerOfRangesFor(job.stages().get(stage).name()).isEmpty()
+                        && !diff.replacements().resumes(job.stages().get(stage).name());
         running.until()
                 .map(_ -> Until.CANNOT_GO_ON)
                 .or(() -> diff.obstacle(orders.drops()))

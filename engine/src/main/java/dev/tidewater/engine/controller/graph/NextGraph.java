@@ -35,7 +35,9 @@ record NextGraph(Job job, JobSchema schema, int version, GraphDiff diff, InputSu
             JobTopology.Input input = fresh.layout().inputs().get(stage);
             int was = diff.ownerOfRangesFor(input.stage()).map(old::numberOf).orElse(-1);
             if (was >= 0) {
-                inputs.add(keep(old.inputs().get(was), input).named(input.stage()).placedAt(old.partitionOf(was, 0), input.timers()));
+                inputs.add(keep(old.inputs().get(was), input)
+                        .named(input.stage())
+                        .placedAt(old.partitionOf(was, 0), input.timers()));
                 continue;
             }
             NewInput added = newInput(stage, state);

@@ -1,9 +1,9 @@
 package dev.tidewater.engine.storage.schema;
 
-import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.ErasableTimers;
+import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.engine.storage.schema.JobSchema.StageSchema;
 import dev.tidewater.engine.storage.schema.JobSchema.StateSchema;
 import java.util.ArrayList;

@@ -396,7 +396,8 @@ public record JobSchema(
     public JobSchema carriedOverTo(JobSchema heir) {
         List<StageSchema> carried = heir.stages.stream()
                 .map(next -> {
-                    Optional<StageSchema> was = stageNamed(next.name()).filter(_ -> !KeyLayouts.gainsFront(next.name(), this, heir));
+                    Optional<StageSchema> was =
+                            stageNamed(next.name()).filter(_ -> !KeyLayouts.gainsFront(next.name(), this, heir));
                     return new StageSchema(
                             next.name(),
                             next.wiring(),

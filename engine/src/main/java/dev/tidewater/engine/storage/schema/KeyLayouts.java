@@ -24,7 +24,11 @@ import java.util.stream.Stream;
  * @param withImportedKeys the checked stages whose stored keys an import has spelt, and no sender
  * @param undecided the checked stages that have never declared state or timers. They get the layout that suits the first code which does
  */
-public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthers, Set<String> withImportedKeys, Set<String> undecided) {
+public record KeyLayouts(
+        Map<String, KeyLayout> recorded,
+        boolean choosesForOthers,
+        Set<String> withImportedKeys,
+        Set<String> undecided) {
     public static final KeyLayouts OF_NEW_JOB = new KeyLayouts(Map.of(), true);
     public static final KeyLayouts ALL_BY_BYTES = new KeyLayouts(Map.of(), false);
 
@@ -70,7 +74,9 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
     static boolean gainsFront(String stage, JobSchema before, JobSchema after) {
         return isOnlyASource(stage, before)
                 && after.stageNamed(KeyLayout.frontOf(stage)).isPresent()
-                && after.stageNamed(stage).filter(now -> now.records().isPresent()).isPresent();
+                && after.stageNamed(stage)
+                        .filter(now -> now.records().isPresent())
+                        .isPresent();
     }
 
     /** The graph as it would be if each such source had been a front all along, before a stage with no state. */
@@ -87,7 +93,9 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
     private static boolean isOnlyASource(String stage, JobSchema code) {
         return !code.hasTimersIn(stage)
                 && code.stageNamed(stage)
-                        .filter(it -> it.checksKeys() && !it.hasImportedKeys() && it.states().isEmpty())
+                        .filter(it -> it.checksKeys()
+                                && !it.hasImportedKeys()
+                                && it.states().isEmpty())
                         .isPresent();
     }
 
