@@ -794,8 +794,11 @@
 - [TB4. A backlog over two growths sent sound events to the late topic](bugs/bug-TB4-two-growths-in-a-backlog.md)
 - [TB5. After a growth, a key's late record could overtake its earlier one](bugs/bug-TB5-late-record-overtakes-after-a-growth.md)
 - [TB6. By arrival, one early stamp gave its key's whole backlog the latest row](bugs/bug-TB6-an-early-stamp-spoils-a-backlog.md)
+- [TB6b. An accepted upgrade still gave some JSON keys other bytes](bugs/bug-TB6b-prints-miss-text-that-is-no-property.md)
 - [TB7. After an upgrade, a new growth counted events that were late in their own partition](bugs/bug-TB7-a-partition-from-level-two.md)
+- [TB7b. Kafka Connect's envelope blocked a key whose class has a builder](bugs/bug-TB7b-a-built-envelope-blocks.md)
 - [TB8. With steppingAtMost, a backlog over a growth sent sound events to the late topic](bugs/bug-TB8-steps-from-the-floor.md)
+- [TB8b. State under a key from a schema registry could not be read by the producer's bytes](bugs/bug-TB8b-a-registry-key-cannot-be-read.md)
 - [TC1. A key's processing-time timers saw the watermark go back](bugs/bug-TC1-timers-see-the-watermark-go-back.md)
 - [TC1b. Keys that were loaded ahead exhausted the heap](bugs/bug-TC1b-keys-loaded-ahead-exhaust-the-heap.md)
 - [TC2. A few hundred small records of one key and timestamp blocked a join or inTimeOrder for good](bugs/bug-TC2-small-records-with-large-results.md)

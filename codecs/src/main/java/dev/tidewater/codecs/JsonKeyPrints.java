@@ -14,12 +14,12 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializerBase;
 import com.fasterxml.jackson.databind.util.ClassUtil;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
-import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -132,16 +132,49 @@ final class JsonKeyPrints {
         Map<String, BeanPropertyWriter> properties = propertiesOf(type);
         JsonFields.membersOf(type, mapper).forEach((name, member) -> {
             String inner = path.isEmpty() ? name : path + "." + name;
-            if (properties.containsKey(name)) {
+            if (properties.containsKey(name) || hasKeysOtherThanText(type)) {
                 prints.put(inner, printOf(member, properties.get(name)));
             }
             addFieldsOf(member, inner, depth + 1);
         });
+        new TreeMap<>(properties).forEach((name, property) -> {
+            if (property.isUnwrapping()) {
+                addFieldsOf(property.getType(), path.isEmpty() ? name : path + "." + name, depth + 1);
+            }
+        });
+        AnnotatedMember others =
+                mapper.getSerializationConfig().introspect(type).findAnyGetter();
+        if (others != null) {
+            prints.put(path + "*", printOf(others.getType(), null));
+            addFieldsOf(others.getType(), path + "*", depth + 1);
+        }
+    }
+
+    /** The maps that are tried have text for keys, so Jackson refuses them for such a type. */
+    private static boolean hasKeysOtherThanText(JavaType type) {
+        return type.isMapLikeType() && !type.getKeyType().getRawClass().isAssignableFrom(String.class);
+    }
+
+    /** Whether it is written as its {@code toString()}, and no value of it can be made up. */
+    private boolean isOpaqueText(JavaType type, @Nullable BeanPropertyWriter property) {
+        try {
+            return valuesOf(type, 0).isEmpty()
+                    && (property != null && property.hasSerializer()
+                                    ? property.getSerializer()
+                                    : provider.findValueSerializer(type))
+                            instanceof ToStringSerializerBase;
+        } catch (JsonMappingException e) {
+            // A type that cannot be written says so when it is asked to be.
+            return false;
+        }
     }
 
     /** The type of the value that Jackson writes in a wrapper's place. */
     private Optional<JavaType> writtenAs(JavaType type) {
-        return type.hasRawClass(URI.class)
+        if (type.hasRawClass(Optional.class)) {
+            return Optional.of(type.containedTypeOrUnknown(0));
+        }
+        return isOpaqueText(type, null)
                 ? Optional.of(mapper.constructType(String.class))
                 : Optional.ofNullable(
                                 mapper.getSerializationConfig().introspect(type).findJsonValueAccessor())
@@ -167,6 +200,9 @@ final class JsonKeyPrints {
         CRC32 hash = new CRC32();
         if (property != null) {
             hash.update(new Omissions(property).describe().getBytes(UTF_8));
+        }
+        if (property != null && property.hasSerializer() && isOpaqueText(type, property)) {
+            hash.update(bytesOf(TEXT, mapper.constructType(String.class), null));
         }
         for (Object value : valuesOf(type, 0)) {
             hash.update(bytesOf(value, type, property));

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.deser.BuilderBasedDeserializer;
 import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +21,19 @@ import java.util.concurrent.ConcurrentHashMap;
 final class JsonUnreadFields {
     /** What one reading has found. */
     private record Found(List<String> names) {}
+
+    /** Jackson tells only a subclass what a builder builds. */
+    private static final class Built extends BuilderBasedDeserializer {
+        private static final long serialVersionUID = 1;
+
+        Built(BuilderBasedDeserializer builder) {
+            super(builder);
+        }
+
+        Class<?> type() {
+            return _targetType.getRawClass();
+        }
+    }
 
     private final ObjectMapper mapper;
     private final ObjectReader reader;
@@ -39,8 +53,10 @@ final class JsonUnreadFields {
                     String name)
                     throws IOException {
                 // Kafka Connect's envelope describes its payload there.
-                boolean isOfEnvelope = name.equals("schema") && writes(owner, "payload");
-                if (parser.currentToken() != JsonToken.VALUE_NULL && !isOfEnvelope && !writes(owner, name)) {
+                Class<?> type = typeOf(owner, deserializer);
+                boolean isOfEnvelope =
+                        name.equals("schema") && parser.isExpectedStartObjectToken() && writes(type, "payload");
+                if (parser.currentToken() != JsonToken.VALUE_NULL && !isOfEnvelope && !writes(type, name)) {
                     ((Found) context.getAttribute(Found.class)).names().add(name);
                 }
                 parser.skipChildren();
@@ -60,9 +76,16 @@ final class JsonUnreadFields {
         return found.names().stream().findFirst();
     }
 
-    private boolean writes(Object owner, String name) {
+    private static Class<?> typeOf(Object owner, JsonDeserializer<?> deserializer) {
+        if (deserializer instanceof BuilderBasedDeserializer builder) {
+            return new Built(builder).type();
+        }
+        return owner instanceof Class<?> type ? type : owner.getClass();
+    }
+
+    private boolean writes(Class<?> owner, String name) {
         return written.computeIfAbsent(
-                        owner instanceof Class<?> type ? type : owner.getClass(),
+                        owner,
                         type -> JsonFields.membersOf(mapper.constructType(type), mapper)
                                 .keySet())
                 .contains(Shape.escape(name));

@@ -2,9 +2,11 @@ package dev.tidewater.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
@@ -30,6 +32,7 @@ import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.engine.storage.schema.Trust;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import java.math.BigDecimal;
+import java.net.URL;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
@@ -39,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Upgrades that would give a few JSON keys other bytes, which a sample of the stored ones need not show. */
 class KeySettingsTest {
@@ -54,6 +58,30 @@ class KeySettingsTest {
     record Name(@JsonValue String text) {}
 
     record Named(long id, List<Name> regions) {}
+
+    static final class Flat {
+        @JsonUnwrapped
+        public Account account;
+    }
+
+    @JsonSerialize(using = ToStringSerializer.class)
+    record Text(String text) {}
+
+    record Wrapped(Text name) {}
+
+    record Spelt(
+            @JsonSerialize(using = ToStringSerializer.class) Account account) {}
+
+    record Linked(URL link) {}
+
+    record Numbered(Map<Long, String> names) {}
+
+    static final class Open {
+        @JsonAnyGetter
+        public Map<String, String> others() {
+            return Map.of();
+        }
+    }
 
     record Day(LocalDate day) {}
 
@@ -110,6 +138,21 @@ class KeySettingsTest {
 
         assertThat(obstacle(rekeyed(JsonCodec.of(Named.class)), rekeyed(escaping)))
                 .contains("'regions.element()'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(classes = {Flat.class, Wrapped.class, Spelt.class, Linked.class, Numbered.class, Open.class})
+    void soIsTextThatIsNoPlainProperty(Class<?> type) {
+        Codec<?> escaping = codec(type, JsonCodec.mapper().enable(JsonWriteFeature.ESCAPE_NON_ASCII));
+
+        assertThat(obstacle(rekeyed(JsonCodec.of(type)), rekeyed(escaping))).contains("in other bytes");
+    }
+
+    @Test
+    void anUnwrappedPartIsHeldToItsNulls() {
+        assertThat(obstacle(
+                        rekeyed(JsonCodec.of(Flat.class)), rekeyed(codec(Flat.class, leavingOut(Include.NON_NULL)))))
+                .contains("in other bytes");
     }
 
     @Test

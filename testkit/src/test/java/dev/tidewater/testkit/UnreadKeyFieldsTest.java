@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
@@ -48,6 +49,22 @@ class UnreadKeyFieldsTest {
     record WithoutOthers(long id) {}
 
     record Connect(Id payload) {}
+
+    @JsonDeserialize(builder = BuiltConnect.Builder.class)
+    record BuiltConnect(Id payload) {
+        static final class Builder {
+            private Id payload;
+
+            public Builder withPayload(Id id) {
+                payload = id;
+                return this;
+            }
+
+            public BuiltConnect build() {
+                return new BuiltConnect(payload);
+            }
+        }
+    }
 
     record Nested(List<Id> ids) {}
 
@@ -103,6 +120,10 @@ class UnreadKeyFieldsTest {
         assertThat(unreadIn(Connect.class, "{\"schema\":{},\"payload\":" + NORTH + "}"))
                 .contains("shard");
         assertThat(unreadIn(Id.class, "{\"id\":7,\"schema\":\"sales\"}")).contains("schema");
+        assertThat(unreadIn(Connect.class, "{\"schema\":\"sales\",\"payload\":{\"id\":7}}"))
+                .contains("schema");
+        assertThat(unreadIn(BuiltConnect.class, "{\"schema\":{},\"payload\":{\"id\":7}}"))
+                .isEmpty();
     }
 
     @Test

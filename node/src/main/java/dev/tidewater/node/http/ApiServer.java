@@ -8,6 +8,7 @@ import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.node.document.Failure;
 import java.io.IOException;
@@ -114,6 +115,9 @@ public final class ApiServer implements AutoCloseable {
     private static Optional<Response> orError(Request request, Supplier<Optional<Response>> step) {
         try {
             return step.get();
+        } catch (UnknownSchemaException e) {
+            return Optional.of(Response.error(
+                    e.isPending() ? HTTP_UNAVAILABLE : HTTP_BAD_REQUEST, String.valueOf(e.getMessage())));
         } catch (IllegalArgumentException e) {
             return Optional.of(Response.error(HTTP_BAD_REQUEST, String.valueOf(e.getMessage())));
         } catch (Throwable e) {

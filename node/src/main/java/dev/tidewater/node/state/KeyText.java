@@ -7,13 +7,17 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.RemoteSchemaCodec;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.storage.schema.ReadersBytes;
+import dev.tidewater.node.remote.Poll;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Map;
@@ -34,6 +38,9 @@ final class KeyText {
             parser(Codecs.BOOLEAN, Boolean::valueOf));
 
     private static final Pattern BASE64 = Pattern.compile("\\{\\s*\"base64\"\\s*:\\s*\"([A-Za-z0-9+/=]*)\"\\s*}");
+
+    private static final byte REGISTRY_MAGIC = 0;
+    private static final Duration REGISTRY_PATIENCE = Duration.ofSeconds(2);
 
     private KeyText() {}
 
@@ -110,13 +117,33 @@ final class KeyText {
 
     private static void requireDecodable(Codec<?> codec, byte[] key, String advice) {
         try {
-            codec.decode(key, 0, key.length);
+            var _ = decode(codec, key);
         } catch (Throwable e) {
             throw unsuited(key, e, advice);
         }
     }
 
-    private static IllegalArgumentException unsuited(byte[] typed, Throwable thrown, String advice) {
+    /** A producer's key names its schema in a registry, which this node may have yet to ask. No stored key begins as that does. */
+    private static <K> K decode(Codec<K> codec, byte[] typed) {
+        if (!(codec instanceof RemoteSchemaCodec<K>) || typed.length == 0 || typed[0] != REGISTRY_MAGIC) {
+            return codec.decode(typed, 0, typed.length);
+        }
+        Poll poll = new Poll(REGISTRY_PATIENCE);
+        while (true) {
+            try {
+                return codec.decodeInput(typed, 0, typed.length);
+            } catch (UnknownSchemaException e) {
+                if (!e.isPending() || !poll.again()) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private static RuntimeException unsuited(byte[] typed, Throwable thrown, String advice) {
+        if (thrown instanceof UnknownSchemaException unknown && unknown.isPending()) {
+            return unknown;
+        }
         Throwable failure = JobFailure.of(thrown);
         return new IllegalArgumentException(
                 "'" + new String(typed, UTF_8) + "' does not suit its codec: " + failure.getMessage() + advice,
@@ -128,7 +155,7 @@ final class KeyText {
         String text = new String(typed, UTF_8);
         try {
             Function<String, byte[]> parser = PARSERS.get(codec);
-            return parser != null ? parser.apply(text) : codec.encode(codec.decode(typed, 0, typed.length));
+            return parser != null ? parser.apply(text) : codec.encode(decode(codec, typed));
         } catch (Throwable e) {
             throw unsuited(typed, e, "");
         }

@@ -8,13 +8,20 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.KeySpelling;
+import dev.tidewater.codecs.JsonCodec;
+import dev.tidewater.codecs.MemorySchemaRegistry;
+import dev.tidewater.codecs.SchemaRegistry;
 import dev.tidewater.engine.port.Result;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 class TypedKeysTest {
+    record Id(int id) {}
+
     /** Reads more forms than it writes, as a codec of JSON does. */
     private static final Codec<String> LENIENT = new Codec<>() {
         @Override
@@ -66,6 +73,22 @@ class TypedKeysTest {
 
         assertThat(KeyText.toKey(keyedBy(LENIENT).stages().getFirst(), key, KeySpelling.CANONICAL))
                 .isEqualTo(key);
+    }
+
+    @Test
+    void oneThatNamesItsSchemaInARegistryIsLookedUpInTheStoredForm() {
+        MemorySchemaRegistry registry = SchemaRegistry.inMemory();
+        int id = registry.register("in-key", SchemaRegistry.Type.JSON, "{}");
+        Codec<Id> keys = JsonCodec.of(Id.class).in(registry);
+        Stage<?, ?> stage = Job.reading(Output.internal("keyed", keys, Codecs.STRING))
+                .process((_, _, _) -> {})
+                .stages()
+                .getFirst();
+        byte[] stored = keys.encode(new Id(1));
+        byte[] sent = bytes("\0\0\0\0%c{ \"id\": 1 }".formatted(id));
+
+        assertThat(KeyText.toKey(stage, sent, KeySpelling.CANONICAL)).isEqualTo(stored);
+        assertThat(KeyText.toKey(stage, stored, KeySpelling.CANONICAL)).isEqualTo(stored);
     }
 
     @Test
