@@ -59,7 +59,7 @@ The check of twins says "BROADCAST_LOOKUP misses a change" in the undisturbed tw
 
 ## From the outside tests of 6e393418f and its fixes
 - Two storms with 66 and 70 partitions had thousands of events that passed overdue timers, five that missed a change of a join's row, and 96 later broadcast rows. They fit SX2, RD2 and RD1, and were not traced.
-- `WatermarkEmitter.send` pauses after every round in shared logs, so WD2 may begin sooner there. Each range of a shared log fetches a large record by itself. A new leader may release borrowed spares for good.
+- `WatermarkEmitter.send` pauses after every round in shared logs, so WD2 may begin sooner there. Each range of a shared log fetches a large record by itself.
 - A mend that is retried after an upgrade which adds a field may get 409, since its fingerprint goes by encoded bytes.
 - With dead letters, [TP4](bug-TP4-an-added-erasure-meets-old-tombstones.md) may drop erasures silently. [TP3](bug-TP3-an-outer-side-is-read-again.md) was not tried by way of an import.
 - An ended job once kept the savepoint that it came from from being deleted.
@@ -70,3 +70,5 @@ The check of twins says "BROADCAST_LOOKUP misses a change" in the undisturbed tw
 - An Avro schema that is named in `registered` or `fingerprinted` counts as ignoring its extra fields in a key. `@JsonUnwrapped` may hide unread fields.
 - If the clock steps back between two turns, an event may still pass a due timer. An `--until` before a partition's start may hold later stages' timers until the job ends.
 - `tidewater dist --help` takes the option for a directory, and fails with a message of `rm`.
+- By reading, an Avro enum's default could merge keys. `Until.isPassedAt` goes by the new code's lateness. A grown table's preload may pass the guard against compaction. A job with an end may read broadcast changes from after its creation.
+- One autoscaler had not shrunk its job 45 s after its leader was killed.

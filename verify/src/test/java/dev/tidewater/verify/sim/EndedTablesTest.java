@@ -26,6 +26,7 @@ import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.World;
+import dev.tidewater.engine.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -186,6 +187,20 @@ class EndedTablesTest {
         assertThat(status).contains("accept-loss").doesNotContain(BLOCKED, ENDED);
 
         awaitStatus(() -> client.remedy(new Remedy.AcceptLoss(), true, _ -> {}), ENDED);
+    }
+
+    @Test
+    void aJobWhoseInputIsCutShortOfItsEndReadsNoLaterRecord() {
+        job = Job.reading(USES, Codecs.STRING, Codecs.STRING).writing(ROWS).process((key, use, context) -> context.emit(ROWS, key, use));
+        send(USES, "bob", "kept");
+        send(USES, "bob", "lost");
+        create(Map.of());
+        assertThat(cluster.kafka().partitions(USES).getFirst().electUncleanly(1, (_, _) -> {})).isOne();
+        send(USES, "bob", "too late");
+
+        run();
+
+        KnownBug.expectFailure("TD8", "too late", () -> assertThat(rows).doesNotContain("too late"));
     }
 
     private static Stage.Builder<String, String> timed(String topic, Optional<Duration> idleAfter) {

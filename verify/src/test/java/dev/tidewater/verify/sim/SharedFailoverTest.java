@@ -12,6 +12,7 @@ import dev.tidewater.verify.sim.world.Timeline;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +64,17 @@ class SharedFailoverTest {
                     .containsAll(survivors)
                     .hasSize(8);
             awaitTheUsualSizeWith(survivors, 3);
+        }
+
+        @Test
+        void alsoIfTheLeaderDiesMeanwhile() {
+            startAndServeEveryKey();
+            onFailover = job -> cluster.machineAt(job.controller()).orElseThrow().kill();
+
+            killOne();
+
+            await("the usual size", () -> isAtRestWith(scenario.workers(), 3));
+            serveEveryKey();
         }
 
         @Test
@@ -135,6 +147,7 @@ class SharedFailoverTest {
 
     private abstract static class Failing extends StagedJob {
         Optional<JobStatus> atFailover = Optional.empty();
+        Consumer<JobStatus> onFailover = _ -> {};
 
         Failing(long journalBytes) {
             super(Scenario.ofFleet(8, withSnapshotsEvery(journalBytes)));
@@ -178,6 +191,7 @@ class SharedFailoverTest {
                         && job.plan().reason().equals("failover")
                         && activeIn(job).stream().noneMatch(dead::contains)) {
                     atFailover = Optional.of(job);
+                    onFailover.accept(job);
                 } else {
                     world.timeline().after(Timeline.MILLIS, () -> lookForTheFailoverOf(dead));
                 }

@@ -101,6 +101,25 @@ class TimersAwaitEvidenceTest extends StagedSilences {
         assertOnlyARealSilenceIsReported();
     }
 
+    /** The other partitions' marks keep coming, and bring the held one's along. */
+    @Test
+    void alsoIfTheSendersClockHasAlwaysBeenAhead() {
+        alsoPrepare = each -> each.onWorkerStart((machine, _) -> machine.loop().setWallSkewMillis(60_000));
+        startWith(1);
+        send("ann", HEARTBEAT);
+        beatFor(10);
+
+        List<SimTransaction> open = openTransactions();
+        open.stream().skip(1).forEach(SimTransaction::abort);
+        beatFor(20);
+        open.getFirst().abort();
+        beatFor(5);
+
+        assertThat(linesWith("silent")).containsExactly("silent ann");
+        lines.clear();
+        assertOnlyARealSilenceIsReported();
+    }
+
     @Test
     void transactionsThatAlwaysOverlapHoldATimerOnlyUntilThoseOfItsTimeHaveEnded() {
         startWith(0);

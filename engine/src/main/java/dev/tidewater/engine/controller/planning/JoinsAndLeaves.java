@@ -179,7 +179,7 @@ final class JoinsAndLeaves {
     private Optional<Proposal.Change> evenOut() {
         List<Term> workers = sharedFailover.toKeep(room());
         return sharedFailover.needsEvening() && !candidates.hasOrphans() && !workers.isEmpty()
-                ? Optional.of(proposer.resize("the failover has landed", wantedWith(workers), workers))
+                ? Optional.of(proposer.resize(SharedFailover.LANDED, wantedWith(workers), workers))
                 : Optional.empty();
     }
 
@@ -211,6 +211,7 @@ final class JoinsAndLeaves {
                         .thenComparing(candidates::isOutdated))
                 .limit(room())
                 .toList();
+        sharedFailover.keepAsSpares(staying.stream().filter(term -> !workers.contains(term)).toList());
         return Optional.of(proposer.balance("a replaced worker is back", candidates.wanted(), workers));
     }
 

@@ -27,9 +27,12 @@ import java.util.stream.Stream;
  * <p>Events also wait until an heir has restored the keys that were in use. If the survivors are too few to do that quickly, spares are
  * <em>borrowed</em>, even beyond the job's size. Those that are not needed afterwards become spares again.
  *
- * <p>None of this is logged, so a new leader brings the job to its size at once.
+ * <p>None of this is logged, so a new leader brings the job to its size at once, and keeps the others as spares.
  */
 final class SharedFailover {
+    /** The reason of the plan that releases the borrowed spares. */
+    static final String LANDED = "the failover has landed";
+
     /** Less than this many full snapshots' worth, which is 128 MiB unless set otherwise, is soon copied. */
     private static final int MIN_SNAPSHOTS_OF_STATE = 4;
 
@@ -67,6 +70,14 @@ final class SharedFailover {
         this.holdings = holdings;
         this.candidates = candidates;
         this.proposer = proposer;
+        if (state.plan().reason().equals(LANDED)) {
+            keepAsSpares(candidates.termsOf(Role.LEAVING).toList());
+        }
+    }
+
+    /** Nobody has asked for a smaller job, so these must not exit once they are released. */
+    void keepAsSpares(List<Term> workers) {
+        workers.forEach(worker -> heartbeats.setBorrowed(worker, true));
     }
 
     /** In bytes, for one worker. */

@@ -10,16 +10,14 @@ import dev.tidewater.engine.worker.join.SteppedTime;
  */
 public final class PassedTime {
     private final InputClock input;
-    private final TimeOfDay timeOfDay;
 
     /** Steps by the watermark. */
     private final SteppedTime afterTimers = new SteppedTime();
 
     private long reachedMillis = WatermarkRule.NONE;
 
-    public PassedTime(InputClock input, TimeOfDay timeOfDay) {
+    public PassedTime(InputClock input) {
         this.input = input;
-        this.timeOfDay = timeOfDay;
     }
 
     /**
@@ -32,9 +30,6 @@ public final class PassedTime {
             reachedMillis = nowReached;
             afterTimers.add(watermark, nowReached);
         }
-        long passed =
-                Math.min(afterTimers.advanceTo(firedThrough), Math.max(firstTimerMillis, WatermarkRule.NONE + 1) - 1);
-        // Where nobody can say which clock is right, its own may be far behind those of the later stages.
-        return passed == WatermarkRule.NONE ? passed : passed + timeOfDay.doubtMillis();
+        return Math.min(afterTimers.advanceTo(firedThrough), Math.max(firstTimerMillis, WatermarkRule.NONE + 1) - 1);
     }
 }
