@@ -15,7 +15,7 @@ From feature level 4, a change's mark names its partition, and each row has a no
 
 A reset that rewinds the input, or another topic, begins a new *reading* of the table. Across two readings only windows count.
 
-The last row has two exceptions. A change that is stamped before its own window does not lose by that to a sound one. And if a growth has moved one key, its earlier partition is read first. A timestamp overrules that only if a broker gave it, or it lies within its window.
+The last row has two exceptions. If just one change is stamped before its own window, the ends of the windows decide, unless both lie in one gap or one tick ([FC4](../bugs/bug-FC4-a-backdated-change-wins-if-it-is-read-last.md)). And if a growth has moved one key, its earlier partition is read first. A timestamp overrules that only if a broker gave it, or it lies within its window.
 
 ## What we weighed
 | option | why not |
@@ -27,11 +27,27 @@ The last row has two exceptions. A change that is stamped before its own window 
 | The partition in the mark's sorted bytes | Savepoints keep those as the keys of held records. So only envelopes and held events have the longer form. |
 
 ## What stays
-In a gap, two changes that are both backdated go by their timestamps. After a restore, that gap begins at the last commit of the later one's partition, which may be old. So do two changes within 0.1 s whose senders' clocks differ by under 0.4 s.
+In a gap, and within one tick of a backlog, backdated changes go by their timestamps. After a restore, that gap begins at the last commit of the later one's partition, which may be old. So do two changes within 0.1 s whose senders' clocks differ by under 0.4 s.
 
 Two writers that straddled a growth before the job was created are loaded in the order of the partitions, unless brokers stamp the topic. Their log looks just like that of one writer who backdates.
 
-[CT2b](../bugs/bug-CT2b-as-of-tombstones-go-by-arrival.md) and [CT3b](../bugs/bug-CT3b-a-topic-joined-with-itself-keeps-no-order.md) are open. Their pages say why the short cures would do harm.
-
 ## The cost
 Counted, and not timed: 32 bytes more for each change in the join's topic, a cell of 52 bytes for each row, and a timer for each deletion. Events cost no more.
+
+## The other operators
+Joins of two tables and rankings ([OD1c](../bugs/bug-OD1c-table-operators-keep-a-stale-row.md)), `joinAsOf` ([CT2b](../bugs/bug-CT2b-as-of-tombstones-go-by-arrival.md)) and a topic's join with itself ([CT3b](../bugs/bug-CT3b-a-topic-joined-with-itself-keeps-no-order.md)) use the same rule.
+
+The first two kinds keep notes through `RowChange`. A note of a deletion, and every note of `joinAsOf`, goes once the senders' progress has passed it. Its timer goes by the time of day and only looks at that progress, since these stages have other timers that must not wait for it.
+
+| option | why not |
+| --- | --- |
+| Timestamps alone, with no windows or ticks | A backdated correction is right today in a job that keeps up, and would lose. |
+| Holding every change until the progress has passed it | A first load would go through state, and `joinAsOf` would have to hold its own watermark back. Only the join with itself does this, since its events need the order too. |
+| For `joinAsOf`, placing all following changes again | One call could then write a busy key's whole backlog. Only those of one instant are placed again. |
+| For the join with itself, the history of an ordinary `join` | That has one entry for each millisecond, and asks about timestamps. A job with one spelling is exact today, and asks nothing. |
+
+**What stays.** In `joinAsOf`, a tombstone cannot undo a row that has taken effect before it arrives. That matters only if the row was written again with a time that is both late and older than the deleted row's. A table's `to(output)` and `changes()` have no stage of their own, so they pass changes on as they are read.
+
+**The cost,** counted and not timed. These jobs get a topic of ticks, and rounds of progress marks. Each record on the way to such a stage has 24 bytes more, a change 56, and each row a note of 45 bytes. For `joinAsOf` that concerns only a table with a time field and keys that have spellings. It writes two notes for each change, and reads all of a key's notes for one that was overtaken.
+
+A join with itself whose keys have spellings now waits like any other `join`: for one round of marks in calm, and in state through a backlog or a first load. A change of the graph that replaces it needs a moment in which its topic is quiet.

@@ -165,6 +165,11 @@ public final class Stage<K, V> {
         return parts.takesOnlyRowsFrom.contains(sender.name());
     }
 
+    /** The senders whose changes of a table its operator puts in Kafka's order, by {@link dev.tidewater.api.spi.RowChange}. */
+    public List<String> ordersRowsFrom() {
+        return parts.ordersRowsFrom;
+    }
+
     /** Whether a sender's records are known to give results here, even if the stage's other senders send nothing. */
     public boolean givesResultsAloneFor(Stage<?, ?> sender) {
         return parts.givesResultsAloneFor.contains(sender.name());
@@ -422,6 +427,12 @@ public final class Stage<K, V> {
         /** Not for jobs. A join names the stages that send it only its table's rows. */
         public Builder<K, V> takingOnlyRowsFrom(List<String> senders) {
             parts.takesOnlyRowsFrom = List.copyOf(senders);
+            return this;
+        }
+
+        /** Not for jobs. See {@link Stage#ordersRowsFrom}. */
+        public Builder<K, V> orderingRowsFrom(List<String> senders) {
+            parts.ordersRowsFrom = List.copyOf(senders);
             return this;
         }
 

@@ -48,6 +48,7 @@ final class StageParts<K, V> implements Cloneable {
     List<KeyedFunction<K, V>> onLate = List.of();
     List<String> startsAfter = List.of();
     List<String> takesOnlyRowsFrom = List.of();
+    List<String> ordersRowsFrom = List.of();
     List<String> givesResultsAloneFor = List.of();
 
     /** {@link Stage} wraps the functions in this. */

@@ -54,7 +54,9 @@ final class ForeignKeyJoin<K, F, V, T, R>
                         (key, change) -> change.moves(key), foreignKeys, Packing.pair(keys, Codecs.BOOLEAN))
                 .connect(new KeyedFlow<>(rights, false))
                 .<Referrers.Notice<K, T>>attach(
-                        name + "-referrers", null, (named, next) -> new Referrers<>(named, keys, rightRows, next))
+                        name + "-referrers",
+                        null,
+                        (named, next) -> new Referrers<>(named, keys, rightRows, LatestRows.right(rights), next))
                 .keepingTables()
                 .flatKeyBy(
                         (from, notice) -> List.of(Map.entry(notice.referrer(), Map.entry(from, notice.copy()))),

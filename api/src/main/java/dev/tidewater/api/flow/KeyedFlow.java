@@ -210,6 +210,8 @@ public final class KeyedFlow<K, V> {
         }
         ToLongFunction<T> timeField = both.inTimeOrder ? table.timing().field() : null;
         boolean ordersTombstones = timeField != null && table.timing().hasTombstones();
+        List<String> speltBy =
+                changes.route.mergesSpellings() && changes.route.isAsSent() ? changes.route.senders() : List.of();
         boolean backdates = changes.route.feeds().stream().allMatch(Feed::isLateByTheClock);
         Name claimed = route.pipeline().claim(name);
         Branches<K, R> results = new Branches<>();
@@ -218,7 +220,7 @@ public final class KeyedFlow<K, V> {
                 changes.valueCodec(),
                 changes.inTimeOrder,
                 timeField,
-                ordersTombstones,
+                ordersTombstones ? new HeldChanges<>(claimed, new Either.Right<>(Optional.empty()), speltBy) : null,
                 backdates,
                 both.inTimeOrder ? allowedLatenessMillis() : 0,
                 arrival(),
@@ -228,14 +230,11 @@ public final class KeyedFlow<K, V> {
         Flow<K, R> joined = both.attach(claimed, operator, results, null, emitted);
         if (!both.inTimeOrder) {
             boolean keepsArrivalOrder = route.keepsSourceKey() && !route.mergesSpellings();
-            // Behind state the changes build on each other, so the last to arrive is the row.
-            boolean areRowsAsSent =
-                    changes.route.feeds().stream().allMatch(feed -> feed.late().getHere());
             joined.stage()
                     .lookUp(operator.asLookup(
                             startAfter(changes.route),
                             keepsArrivalOrder,
-                            areRowsAsSent,
+                            changes.route.isAsSent(),
                             changes.route.mergesSpellings()));
         }
         joined.stage().joinsStreamFrom(route);

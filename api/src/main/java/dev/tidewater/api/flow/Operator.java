@@ -35,6 +35,11 @@ interface Operator<K, V> extends Sink<K, V> {
         return false;
     }
 
+    /** The stages whose records it asks a {@link dev.tidewater.api.spi.RowChange} about. */
+    default List<String> ordersRowsFrom() {
+        return List.of();
+    }
+
     /** The time for which the call's record must not be late. */
     default long timeOf(V value, Context context) {
         return context.timestampMillis();

@@ -45,11 +45,13 @@ final class References<K, F, V> implements Operator<K, Optional<Map.Entry<Option
 
     private final ValueSpec<F> target;
     private final Codec<F> asKeys;
+    private final LatestRows latest;
     private final Sink<K, Change<F, V>> next;
 
-    private References(Name name, Codec<F> targetCodec, Sink<K, Change<F, V>> next) {
+    private References(Name name, Codec<F> targetCodec, LatestRows latest, Sink<K, Change<F, V>> next) {
         this.target = new ValueSpec<>(name.state("target"), targetCodec);
         this.asKeys = targetCodec.forKeys();
+        this.latest = latest;
         this.next = next;
     }
 
@@ -64,7 +66,9 @@ final class References<K, F, V> implements Operator<K, Optional<Map.Entry<Option
                 codecOf(rows, targetCodec));
         return new KeyedFlow<>(withTargets.apart(), false)
                 .<Change<F, V>>attach(
-                        operator + "-references", null, (name, next) -> new References<>(name, targetCodec, next))
+                        operator + "-references",
+                        null,
+                        (name, next) -> new References<>(name, targetCodec, LatestRows.left(rows), next))
                 .keepingTables();
     }
 
@@ -85,7 +89,15 @@ final class References<K, F, V> implements Operator<K, Optional<Map.Entry<Option
     }
 
     @Override
+    public List<String> ordersRowsFrom() {
+        return latest.senders();
+    }
+
+    @Override
     public void accept(K key, Optional<Map.Entry<Optional<F>, V>> row, Context context) {
+        if (!latest.admit(row, context)) {
+            return;
+        }
         Optional<F> former = Optional.ofNullable(context.state(target).get());
         Optional<F> present = row.flatMap(Map.Entry::getKey);
         if (Arrays.equals(

@@ -34,13 +34,15 @@ final class Referrers<F, K, T> implements Operator<F, Either<Map.Entry<K, Boolea
     /** The first key of the next page, while a change is being sent. */
     private final ValueSpec<K> nextPage;
 
+    private final LatestRows latest;
     private final String tag;
     private final Sink<F, Notice<K, T>> next;
 
-    Referrers(Name name, Codec<K> keyCodec, Codec<T> rowCodec, Sink<F, Notice<K, T>> next) {
+    Referrers(Name name, Codec<K> keyCodec, Codec<T> rowCodec, LatestRows latest, Sink<F, Notice<K, T>> next) {
         this.row = new ValueSpec<>(name.state("right-row"), rowCodec);
         this.referrers = new MapSpec<>(name.state("keys"), keyCodec, Codecs.BOOLEAN);
         this.nextPage = new ValueSpec<>(name.state("next-page"), keyCodec);
+        this.latest = latest;
         this.tag = name.tag("page");
         this.next = next;
     }
@@ -56,8 +58,14 @@ final class Referrers<F, K, T> implements Operator<F, Either<Map.Entry<K, Boolea
     }
 
     @Override
+    public List<String> ordersRowsFrom() {
+        return latest.senders();
+    }
+
+    @Override
     public void accept(F key, Either<Map.Entry<K, Boolean>, Optional<T>> either, Context context) {
-        if (either instanceof Either.Right<Map.Entry<K, Boolean>, Optional<T>> change) {
+        if (either instanceof Either.Right<Map.Entry<K, Boolean>, Optional<T>> change
+                && latest.admit(change.value(), context)) {
             JoinedRow.store(context.state(row), change.value());
             sendPage(key, null, context);
         } else if (either instanceof Either.Left<Map.Entry<K, Boolean>, Optional<T>> move) {

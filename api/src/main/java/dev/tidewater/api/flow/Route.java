@@ -108,6 +108,11 @@ record Route<K, V>(
                 && feeds.get(0).stage().mergesSpellings();
     }
 
+    /** Whether no state lies between the inputs and here. Behind state a row's changes build on each other, so the last to arrive is the row. */
+    boolean isAsSent() {
+        return feeds.stream().allMatch(feed -> feed.late().getHere());
+    }
+
     List<String> senders() {
         return feeds.stream().map(feed -> feed.stage().settings().name()).toList();
     }

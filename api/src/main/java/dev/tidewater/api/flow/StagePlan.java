@@ -276,6 +276,9 @@ final class StagePlan<K, V> {
                 .map(sender -> sender.settings().name())
                 .sorted()
                 .toList());
+        builder.orderingRowsFrom(operators.stream()
+                .flatMap(placed -> placed.operator().ordersRowsFrom().stream())
+                .toList());
         if (isTable && !needsEveryRecord) {
             builder.acceptingCompaction().needingOnlyLatestRows();
         }

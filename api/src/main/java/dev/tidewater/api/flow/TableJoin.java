@@ -1,11 +1,8 @@
 package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Codec;
-import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.KeyState;
-import dev.tidewater.api.MapSpec;
-import dev.tidewater.api.MapState;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
@@ -15,28 +12,21 @@ import dev.tidewater.api.spi.TableLookup;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Keeps a key's row, and joins records with it. Behind a {@link TimeOrder} this is the join as of event time.
- *
- * <p>If a row's time is one of its fields, a tombstone's is by another clock, its Kafka record's. Comparing the two could put
- * a deletion after the insertion that followed it, so between a tombstone and its row's other changes the topic's order decides.
- */
+/** Keeps a key's row, and joins records with it. Behind a {@link TimeOrder} this is the join as of event time. */
 final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Optional<T>>> {
     private final ValueSpec<Optional<T>> row;
     private final boolean sortsChanges;
     private final @Nullable ToLongFunction<T> timeField;
-    private final boolean ordersTombstones;
     private final boolean backdates;
 
-    /** The changes that are held back, and whether each is a deletion. It is kept only for a table with a time field and tombstones. */
-    private final MapSpec<Position, Boolean> heldChanges;
+    /** Null unless the table has a time field and tombstones. */
+    private final @Nullable HeldChanges<Either<V, Optional<T>>> heldChanges;
 
     /** Null unless the join is as of event time, and its stream may be late. */
     private final @Nullable EarlierRows<T> earlier;
@@ -55,7 +45,7 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
             Codec<Optional<T>> rowCodec,
             boolean sortsChanges,
             @Nullable ToLongFunction<T> timeField,
-            boolean ordersTombstones,
+            @Nullable HeldChanges<Either<V, Optional<T>>> heldChanges,
             boolean backdates,
             long latenessMillis,
             Arrival arrival,
@@ -64,9 +54,8 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
         this.row = new ValueSpec<>(name.state("row"), rowCodec);
         this.sortsChanges = sortsChanges;
         this.timeField = timeField;
-        this.ordersTombstones = ordersTombstones;
         this.backdates = backdates;
-        this.heldChanges = new MapSpec<>(name.state("held-changes"), Position.CODEC, Codecs.BOOLEAN);
+        this.heldChanges = heldChanges;
         this.earlier = latenessMillis == 0 ? null : new EarlierRows<>(name, rowCodec, latenessMillis);
         this.arrival = arrival;
         this.joiner = joiner;
@@ -132,11 +121,16 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
 
     @Override
     public List<StateSpec> states() {
-        List<StateSpec> states = new ArrayList<>(ordersTombstones ? List.of(row, heldChanges) : List.of(row));
+        List<StateSpec> states = new ArrayList<>(heldChanges != null ? List.of(row, heldChanges.spec()) : List.of(row));
         if (earlier != null) {
             states.add(earlier.spec());
         }
         return states;
+    }
+
+    @Override
+    public List<String> ordersRowsFrom() {
+        return heldChanges == null ? List.of() : heldChanges.senders();
     }
 
     @Override
@@ -171,8 +165,8 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
                     SourceMark.of(context).filter(SourceMark::isLate).isPresent(),
                     context);
         } else if (either instanceof Either.Right<V, Optional<T>> change) {
-            if (ordersTombstones) {
-                context.state(heldChanges).removeRange(null, Position.firstOf(context.timestampMillis() + 1));
+            if (heldChanges != null) {
+                heldChanges.onReleased(context);
             }
             if (earlier != null) {
                 earlier.onReplaced(state.orElse(Optional.empty()), context);
@@ -203,37 +197,16 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
         }
     }
 
-    /** See {@link LateChanges.Placer}. What waits behind the vacated position arrived after the change. */
+    /** See {@link LateChanges.Placer}. */
     private Position place(
             Either<V, Optional<T>> either,
             long millis,
             Position vacated,
             TimeOrder<K, Either<V, Optional<T>>> order,
             Context context) {
-        if (!ordersTombstones || !(either instanceof Either.Right<V, Optional<T>> change)) {
-            return order.hold(either, millis, context);
-        }
-        MapState<Position, Boolean> held = context.state(heldChanges);
-        if (!vacated.equals(Position.END)) {
-            held.remove(vacated);
-        }
-        boolean deletes = change.value().isEmpty();
-        // A deletion undoes all that arrived before it. One that is held for later must take effect before this change.
-        List<Map.Entry<Position, Boolean>> later = held.entries(Position.firstOf(millis + 1), vacated);
-        int undone = later.size();
-        while (!deletes && undone > 0 && !later.get(undone - 1).getValue()) {
-            undone--;
-        }
-        for (Map.Entry<Position, Boolean> entry : later.subList(0, undone)) {
-            held.remove(entry.getKey());
-            order.drop(entry.getKey(), context);
-        }
-        if (!deletes && undone > 0) {
-            held.put(order.hold(new Either.Right<>(Optional.empty()), millis, context), true);
-        }
-        Position position = order.hold(either, millis, context);
-        held.put(position, deletes);
-        return position;
+        return heldChanges != null && either instanceof Either.Right<V, Optional<T>> change
+                ? heldChanges.place(either, change.value().isEmpty(), millis, vacated, order, context)
+                : order.hold(either, millis, context);
     }
 
     /** For a record of a stream that may be late. */

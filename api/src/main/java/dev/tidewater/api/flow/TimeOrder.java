@@ -107,6 +107,11 @@ final class TimeOrder<K, V> implements Operator<K, V> {
     }
 
     @Override
+    public List<String> ordersRowsFrom() {
+        return operator.ordersRowsFrom();
+    }
+
+    @Override
     public void standBeside(Set<String> operatorsStates, Stage<?, ?> stage) {
         operator.standBeside(operatorsStates, stage);
     }
@@ -169,6 +174,13 @@ final class TimeOrder<K, V> implements Operator<K, V> {
 
     LateChanges<V> changes() {
         return changes;
+    }
+
+    /** Drops a record and returns it, unless its instant has begun. */
+    Optional<V> take(Position position, Context context) {
+        Optional<V> value = Optional.ofNullable(context.state(waiting).get(position));
+        drop(position, context);
+        return value;
     }
 
     void drop(Position position, Context context) {

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * The base of every context that stands before another. It passes on all but state and timers, so a new method of {@link Context} is
  * forwarded here and nowhere else. A job has no need of this class.
  */
-public abstract class ForwardingContext implements Context, SourceMark.Carrier, SkippedTimer.Carrier, StoredFormats {
+public abstract class ForwardingContext
+        implements Context, SourceMark.Carrier, RowChange.Carrier, SkippedTimer.Carrier, StoredFormats {
     protected final Context plain;
 
     protected ForwardingContext(Context plain) {
@@ -96,6 +97,11 @@ public abstract class ForwardingContext implements Context, SourceMark.Carrier, 
     @Override
     public void setSourceMark(Optional<SourceMark> mark) {
         SourceMark.set(plain, mark);
+    }
+
+    @Override
+    public Optional<RowChange> rowChange(boolean isDeletion) {
+        return RowChange.of(plain, isDeletion);
     }
 
     @Override

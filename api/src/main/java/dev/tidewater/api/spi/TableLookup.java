@@ -38,6 +38,11 @@ public interface TableLookup<K, V> {
         return false;
     }
 
+    /** Whether both sides come from one such key, so that they arrive in order only within each spelling. */
+    default boolean joinsSpellingsOfOneKey() {
+        return sides().sharesKeyOrder() && hasRowsWithSeveralSpellings();
+    }
+
     /** Whether an encoded value of the stage's input is a change of the table. */
     boolean isChange(byte[] bytes, int offset, int length);
 

@@ -51,6 +51,12 @@ public enum Feature {
     /** A join orders the changes of every row, and their marks and its notes name their partitions. An older build would misread those. */
     ORDERED_ROWS(4),
 
+    /** So do the other operators that keep a table, whose stages then count as joins for their senders. An older build would never fire their timers. */
+    ORDERED_TABLES(4),
+
+    /** The join of a topic with itself holds records until it knows the order of their spellings. An older build would never release them. */
+    MERGED_SPELLINGS(4),
+
     /**
      * Controllers log the ends of the inputs, and a range that is behind takes its records' windows from them. A record on the way to a join
      * then says when it arrived as well as when it was read, which an older build would misread.

@@ -469,11 +469,16 @@ public record JobTopology(
         return inputs.get(stageOf(partition)).timers();
     }
 
-    /** Whether a partition may be cut only between key groups. A join sets timers of its own, and so does a stage that takes turns. */
+    /** Whether a partition may be cut only between key groups. A join sets timers of its own, and so does a stage that takes turns or orders rows. */
     public boolean keepsKeyGroupsWhole(Job job, int partition) {
         return hasTimers(partition)
                 || inputs.get(stageOf(partition)).state().takesTurns()
-                || job.stages().get(stageOf(partition)).tableLookup() != null;
+                || job.stages().get(stageOf(partition)).tableLookup() != null
+                || (has(Feature.ORDERED_TABLES)
+                        && !job.stages()
+                                .get(stageOf(partition))
+                                .ordersRowsFrom()
+                                .isEmpty());
     }
 
     /** Whether a partition may not be cut at all. */

@@ -57,6 +57,8 @@ public record Topics(String prefix, String job) {
     /** Whether the order of two of a job's inputs can decide a result, so that its controllers record it. */
     public static boolean hasTicks(Job definition) {
         return !definition.broadcastTables().isEmpty()
+                || definition.stages().stream()
+                        .anyMatch(stage -> !stage.ordersRowsFrom().isEmpty())
                 || definition.stages().stream().anyMatch(stage -> stage.tableLookup() != null);
     }
 

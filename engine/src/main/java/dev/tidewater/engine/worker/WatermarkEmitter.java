@@ -166,7 +166,7 @@ final class WatermarkEmitter {
                 feed.turns = leadsToLookups ? new TurnFeed(i, () -> sendersOf(feed)) : null;
                 feeds.add(feed);
             }
-            if (stage.isInternal() && taskContext.stages().joins().involves(i)) {
+            if (stage.isInternal() && taskContext.stages().joins().mayInvolve(i)) {
                 feeds.add(new Feed(
                         Kind.PROGRESS,
                         taskContext.stages().sendersTo(stage),

@@ -134,7 +134,7 @@ public final class StageLayout {
         boolean isOfTurns = JoinState.isOfTurns(name);
         requireCanHold(isOfTurns);
         Optional<State> state = JoinState.AS_BYTES.stream()
-                .filter(spec -> spec.name().equals(name) && (stage.tableLookup() != null || isOfTurns))
+                .filter(spec -> spec.name().equals(name) && (JoinState.isKeptBy(stage) || isOfTurns))
                 .findAny()
                 .map(spec -> new State(spec, Optional.empty()));
         state.ifPresent(_ -> keepsRecordBytes = true);
@@ -212,7 +212,7 @@ public final class StageLayout {
         requireCanHold(isTurn);
         if (stage.onTimer() == null
                 && !isTurn
-                && (stage.tableLookup() == null || JoinTimer.of(timer).isEmpty())) {
+                && (!JoinState.isKeptBy(stage) || JoinTimer.of(timer).isEmpty())) {
             throw new IllegalArgumentException(
                     "stage " + stage.name() + " has no onTimer(...), so it can have no timers");
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Flow;
@@ -69,6 +70,28 @@ class JoinSpellingsTest {
 
         assertEachMeterGives("use none");
         assertThat(IntStream.range(0, METERS)).noneMatch(this::hasNote);
+    }
+
+    /** A new owner waits for the next marks, and with moves every timer would meet a new owner. */
+    @ParameterizedTest
+    @EnumSource(names = "MOVE", mode = EnumSource.Mode.EXCLUDE)
+    void norInAJoinOfTwoTables(Disruption disruption) {
+        start(
+                disruption,
+                pipeline -> tableOf(pipeline, JSON)
+                        .leftJoin(
+                                "joined",
+                                pipeline.table(Job.reading("events", JSON, Codecs.STRING)),
+                                (row, _) -> row,
+                                Codecs.STRING)
+                        .changes());
+        send("rows", OWN, "basic", -60_000);
+        assertThat(IntStream.range(0, METERS)).allMatch(this::hasNotes);
+
+        send("rows", OTHER, null, -30_000);
+        harness.advance(Duration.ofMinutes(4));
+
+        assertThat(IntStream.range(0, METERS)).noneMatch(this::hasNotes);
     }
 
     @ParameterizedTest
@@ -163,6 +186,14 @@ class JoinSpellingsTest {
                         new Meter(site, 0),
                         states -> states.state(note).get())
                 != null;
+    }
+
+    private boolean hasNotes(int site) {
+        MapSpec<byte[], byte[]> notes = new MapSpec<>("\1join.notes", Codecs.BYTES, Codecs.BYTES);
+        return harness.state(
+                "joined",
+                new Meter(site, 0),
+                states -> states.state(notes).scan().first().isPresent());
     }
 
     private void assertEachMeterGives(String result) {

@@ -14,7 +14,6 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Remedy;
@@ -26,12 +25,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A row's changes reach a join from several partitions, or under several spellings of its key, and must count in the order in which Kafka got them.
@@ -153,7 +155,7 @@ class OrderOfRowChangesTest {
         void keepsItDeletedIfTheTombstoneHasAnotherSpelling() {
             List<String> rows = rowsAfterABacklog(() -> delete(UPPER));
 
-            KnownBug.expectFailure("CT2b", "\"first\"", () -> assertThat(rows).containsOnly("none"));
+            assertThat(rows).containsOnly("none");
         }
 
         @Test
@@ -165,7 +167,35 @@ class OrderOfRowChangesTest {
         void findsItUnderAnotherSpelling() {
             List<String> rows = rowsAfterABacklog(() -> writeAgainAs(UPPER));
 
-            KnownBug.expectFailure("CT2b", "\"none\"", () -> assertThat(rows).containsOnly("second"));
+            assertThat(rows).containsOnly("second");
+        }
+
+        /** Times lag behind timestamps and go back and forth, so a deletion often hides a row, or is pulled ahead by one. */
+        @ParameterizedTest
+        @ValueSource(ints = {1, 2, 3})
+        void givesEachUseWhatItWouldGetWithOneSpelling(int seed) {
+            assertThat(usesAmongRandomChanges(seed, UPPER))
+                    .containsExactlyInAnyOrderElementsOf(new AJoinAsOfATimeField().usesAmongRandomChanges(seed, LOWER));
+        }
+
+        private List<String> usesAmongRandomChanges(int seed, List<String> otherSpelling) {
+            Random random = new Random(seed);
+            startOneWorker();
+            moveTime();
+            whileTheWorkersAreAway(() -> {
+                for (int round = 0; round < 10; round++) {
+                    for (int row = 0; row < LOWER.size(); row++) {
+                        String key = (random.nextBoolean() ? LOWER : otherSpelling).get(row);
+                        String value = nowMillis() - 100 * random.nextInt(9) + " " + row + "/" + round;
+                        write(ROWS, key, random.nextInt(3) == 0 ? null : value);
+                        write(INPUT, LOWER.get(row), nowMillis() + " use");
+                    }
+                    passMillis(300);
+                }
+            });
+            moveTime();
+            pass(10);
+            return healthyResults(10 * LOWER.size());
         }
 
         private void delete(List<String> spelling) {
@@ -215,17 +245,54 @@ class OrderOfRowChangesTest {
         void alsoIfUsesAndPlansAreSpeltDifferently() {
             List<String> wrong = usesWithAnotherPlan(UPPER);
 
-            KnownBug.expectFailure(
-                    "CT3b",
-                    "another plan",
-                    () -> assertThat(wrong).as("uses with another plan").isEmpty());
+            assertThat(wrong).as("uses with another plan").isEmpty();
+        }
+
+        @Test
+        void keepsTheOrderOfOneSpellingWhateverItsTimestamps() {
+            startOneWorker();
+            whileTheWorkersAreAway(() -> {
+                long stampMillis = nowMillis();
+                for (int round = 0; round < 5; round++) {
+                    for (String key : LOWER) {
+                        write(partitionOf(INPUT, key), key, "plan " + round, stampMillis);
+                        write(partitionOf(INPUT, key), key, "use " + round, stampMillis - round % 2 * 60_000);
+                    }
+                }
+            });
+
+            assertThat(withAnotherPlan(5)).isEmpty();
+        }
+
+        @Test
+        void goesByTimestampsBetweenSpellingsInAFullStop() {
+            startOneWorker();
+            whileAway(cluster.machines(), () -> IntStream.range(0, 5).forEach(round -> planAndUse(round, UPPER)));
+
+            assertThat(withAnotherPlan(5)).isEmpty();
+        }
+
+        @Test
+        void ordersSpellingsOnceAJobOfLevelThreeHasBeenRaised() {
+            cluster.pinFeatureLevel(3);
+            startOneWorker();
+            planAndUse(0, UPPER);
+            order(new Remedy.RaiseFeatureLevel(Optional.of(4)));
+            planAndUse(1, UPPER);
+            whileTheWorkersAreAway(() -> IntStream.range(2, 5).forEach(round -> planAndUse(round, UPPER)));
+
+            assertThat(withAnotherPlan(5)).isEmpty();
         }
 
         private List<String> usesWithAnotherPlan(List<String> spellingOfUses) {
             startOneWorker();
             planAndUse(0, spellingOfUses);
             whileTheWorkersAreAway(() -> IntStream.range(1, 5).forEach(round -> planAndUse(round, spellingOfUses)));
-            return healthyResults(5 * LOWER.size()).stream()
+            return withAnotherPlan(5);
+        }
+
+        private List<String> withAnotherPlan(int rounds) {
+            return healthyResults(rounds * LOWER.size()).stream()
                     .filter(result -> !word(result, 0).equals(word(result, 1)))
                     .toList();
         }
@@ -401,7 +468,25 @@ class OrderOfRowChangesTest {
             });
             List<String> rows = lookUpEachRow();
 
-            KnownBug.expectFailure("FC4", "older", () -> assertThat(rows).containsOnly("newer"));
+            assertThat(rows).containsOnly("newer");
+        }
+
+        /** Most such pairs lie within one tick. */
+        @Test
+        void alsoInABacklogIfTheNextFollowsWithinMilliseconds() {
+            startJoining();
+            List<SimPartition> partitions = cluster.kafka().partitions(ROWS);
+            whileTheWorkersAreAway(() -> {
+                for (int row = 0; row < LOWER.size(); row++) {
+                    String customer = LOWER.get(row);
+                    write(partitions.get(row % 2), "a " + customer, customer + " older", nowMillis() - 60_000);
+                    passMillis(30);
+                    write(partitions.get(1 - row % 2), "b " + customer, customer + " newer", nowMillis());
+                    passMillis(333);
+                }
+            });
+
+            assertThat(lookUpEachRow()).containsOnly("newer");
         }
 
         /** The older changes lie behind a record that expires in a full stop, so they are read last. */

@@ -108,8 +108,8 @@ final class DrainPlan {
 
     private Visit checking(int stage) {
         TableLookup<?, ?> lookup = job.stages().get(stage).tableLookup();
-        boolean mayHold =
-                !finished.contains(stage) && (lookup == null || !lookup.sides().sharesKeyOrder());
+        boolean mayHold = !finished.contains(stage)
+                && (lookup == null || !lookup.sides().sharesKeyOrder() || lookup.joinsSpellingsOfOneKey());
         return mayHold && needs.emptied().contains(nameOf(stage))
                 ? new Visit(stage, Optional.of(HeldCheck.REPORT))
                 : Visit.plain(stage);

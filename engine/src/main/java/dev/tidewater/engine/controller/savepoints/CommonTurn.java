@@ -191,7 +191,7 @@ public final class CommonTurn {
     private boolean feedsAJoinsTable(Stage<?, ?> source) {
         return context.job().stages().stream()
                 .flatMap(stage -> Optional.ofNullable(stage.tableLookup()).stream())
-                .filter(lookup -> !lookup.sides().sharesKeyOrder())
+                .filter(lookup -> !lookup.sides().sharesKeyOrder() || lookup.joinsSpellingsOfOneKey())
                 .anyMatch(lookup ->
                         leadsTo(source, stage -> lookup.sides().table().contains(stage.name())));
     }

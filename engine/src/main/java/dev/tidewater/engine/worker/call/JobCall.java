@@ -28,6 +28,7 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.View;
 import dev.tidewater.api.spi.MendRule;
+import dev.tidewater.api.spi.RowChange;
 import dev.tidewater.api.spi.SentRecord;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.spi.SourceMark;
@@ -57,7 +58,6 @@ import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.WholeRecords;
 import dev.tidewater.engine.worker.broadcast.CallLookups;
 import dev.tidewater.engine.worker.broadcast.CallTimes;
-import dev.tidewater.engine.worker.join.AlignedJoin;
 import dev.tidewater.engine.worker.join.JoinOrderException;
 import dev.tidewater.engine.worker.join.JoinState;
 import dev.tidewater.engine.worker.join.JoinTimer;
@@ -84,7 +84,12 @@ import org.jspecify.annotations.Nullable;
  * are under way together each have one of these; afterwards it is used again.
  */
 public final class JobCall<K, V>
-        implements Context, SourceMark.Carrier, SkippedTimer.Carrier, StoredFormats, SentRecord.Source {
+        implements Context,
+                SourceMark.Carrier,
+                RowChange.Carrier,
+                SkippedTimer.Carrier,
+                StoredFormats,
+                SentRecord.Source {
     private static final int HUGE_KEY_BYTES = 1 << 20;
 
     private final class Misses implements CallState.Misses {
@@ -220,7 +225,8 @@ public final class JobCall<K, V>
         this.joinCall = new JoinCall<>(
                 joins,
                 number,
-                new AlignedJoin<>(stage, hasEventTime, joins::ordersRowsOf, this),
+                joins.newJoin(stage, this),
+                joins.newNotes(number, this),
                 new WaitingRecords(this),
                 lookups);
         this.timers = new TimerChanges(stage, hasEventTime, clock, parking::requireItsThread);
@@ -599,6 +605,11 @@ public final class JobCall<K, V>
     @Override
     public void setSourceMark(Optional<SourceMark> mark) {
         sourceMark = mark;
+    }
+
+    @Override
+    public Optional<RowChange> rowChange(boolean isDeletion) {
+        return joinCall.rowChange(isDeletion, records, index);
     }
 
     @Override

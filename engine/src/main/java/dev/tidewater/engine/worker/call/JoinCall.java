@@ -1,19 +1,23 @@
 package dev.tidewater.engine.worker.call;
 
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.RowChange;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.worker.broadcast.CallLookups;
 import dev.tidewater.engine.worker.join.AlignedJoin;
+import dev.tidewater.engine.worker.join.ChangeNotes;
 import dev.tidewater.engine.worker.join.ConfirmedEnds;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.JoinInput;
 import dev.tidewater.engine.worker.join.JoinState.HeldEvent;
 import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.join.Joins;
+import dev.tidewater.engine.worker.join.SenderProgress;
 import dev.tidewater.engine.worker.join.WaitingRecords;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,12 +28,20 @@ final class JoinCall<K, V> {
     private final Joins joins;
     private final int stageNumber;
     private final AlignedJoin<K, V> join;
+    private final ChangeNotes notes;
     private final WaitingRecords waiting;
     private final CallLookups lookups;
     private @Nullable InputProgress range;
     private @Nullable HeldEvent released;
 
-    JoinCall(Joins joins, int stageNumber, AlignedJoin<K, V> join, WaitingRecords waiting, CallLookups lookups) {
+    JoinCall(
+            Joins joins,
+            int stageNumber,
+            AlignedJoin<K, V> join,
+            ChangeNotes notes,
+            WaitingRecords waiting,
+            CallLookups lookups) {
+        this.notes = notes;
         this.waiting = waiting;
         this.lookups = lookups;
         this.joins = joins;
@@ -64,6 +76,9 @@ final class JoinCall<K, V> {
 
     /** See {@link AlignedJoin#onTimer}. */
     Optional<HeldEvent> takeTimer(JoinTimer timer) {
+        if (timer.kind() == JoinTimer.Kind.FORGET) {
+            notes.onTimer(range, timer);
+        }
         released = join.onTimer(input(), timer).orElse(null);
         return released();
     }
@@ -77,6 +92,15 @@ final class JoinCall<K, V> {
             lookups.beginHeld(event.source(), event.turn());
             join.join(input(), key, event);
         }
+    }
+
+    /** @param records has the call's record, unless that has waited for its turn */
+    Optional<RowChange> rowChange(boolean isDeletion, @Nullable Records records, int index) {
+        if (!(range instanceof SenderProgress senders) || !joins.has(Feature.ORDERED_TABLES)) {
+            return Optional.empty();
+        }
+        SourceTime source = released != null ? released.source() : sourceOf(Objects.requireNonNull(records), index);
+        return notes.changeOf(senders, source, isDeletion);
     }
 
     Optional<HeldEvent> released() {

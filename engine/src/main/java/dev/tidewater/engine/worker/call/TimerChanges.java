@@ -9,6 +9,7 @@ import dev.tidewater.engine.time.ProposedWatermark;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.engine.time.Watermark;
+import dev.tidewater.engine.worker.join.JoinState;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -222,7 +223,7 @@ public final class TimerChanges implements Timers {
     private Timer usable(Timer timer) {
         checkThread.run();
         if (stage.onTimer() == null
-                && stage.tableLookup() == null
+                && !JoinState.isKeptBy(stage)
                 && KeyedTimer.Line.of(timer) != KeyedTimer.Line.TURNS) {
             throw new IllegalStateException("stage " + stage.name() + " uses a timer but has no onTimer(...)");
         }

@@ -38,16 +38,29 @@ public final class AlignedJoin<K, V> {
 
     /** A record as it was in the join's topic, whose value lies in a part of some bytes. */
     private record Arrival(
-            SourceTime source, Supplier<Optional<Turn>> turn, long offset, byte[] bytes, int start, int end) {}
+            SourceTime source, Supplier<Optional<Turn>> turn, long offset, byte[] bytes, int start, int end) {
+        byte[] value() {
+            return Arrays.copyOfRange(bytes, start, end);
+        }
+    }
 
     private final Stage<K, V> stage;
     private final boolean hasEventTime;
     private final Predicate<TableLookup<?, ?>> ordersRows;
+    private final JoinRule plainRule;
     private final Context context;
 
-    /** @param ordersRows whether the join keeps a {@link RowOrder} */
-    public AlignedJoin(
-            Stage<K, V> stage, boolean hasEventTime, Predicate<TableLookup<?, ?>> ordersRows, Context context) {
+    /**
+     * @param ordersRows whether the join keeps a {@link RowOrder}
+     * @param plainRule is of no range, and so serves even a stage that has lost its join
+     */
+    AlignedJoin(
+            Stage<K, V> stage,
+            boolean hasEventTime,
+            Predicate<TableLookup<?, ?>> ordersRows,
+            JoinRule plainRule,
+            Context context) {
+        this.plainRule = plainRule;
         this.ordersRows = ordersRows;
         this.stage = stage;
         this.hasEventTime = hasEventTime;
@@ -89,38 +102,39 @@ public final class AlignedJoin<K, V> {
         long offset = arrival.offset();
         Summary summary = summary();
         boolean isChange = lookup.isChange(arrival.bytes(), arrival.start(), arrival.end() - arrival.start());
-        SourceTime source = lookup.sides().sharesKeyOrder()
-                ? SourceTime.UNKNOWN
-                : input.onThisClock(arrival.source(), isChange, summary.lastDueMillis());
-        if (isChange) {
-            Optional<RowOrder> order = ordersRows.test(lookup)
-                    ? RowOrder.of(
-                            context,
-                            input.rule(),
-                            input.onThisClock(arrival.source(), true, summary.lastDueMillis()),
-                            lookup.isDeletion(value))
-                    : Optional.empty();
-            if (order.isPresent() && order.get().isOvertaken()) {
-                store(order.get()
-                        .placeInHistory(Arrays.copyOfRange(arrival.bytes(), arrival.start(), arrival.end()), summary));
-                return;
-            }
-            boolean isKept = keepReplacedRow(input, source, summary);
-            stage.function().process(key, value, context);
-            order.ifPresent(present -> present.onApplied(isKept, lookup.hasRow(context)));
-            if (!(isKept && input.rule().deletions().isRecorded()) && !lookup.hasRow(context)) {
-                clearForgotten();
-            }
-        } else if (!summary.holdsEvents() && input.isRowComplete(hash, offset, source)) {
-            join(input, key, value, source, input.streamMillis(), summary);
+        SourceTime dated = input.onThisClock(arrival.source(), isChange, summary.lastDueMillis());
+        boolean isMerged = input.mergesSpellings() && SourceMark.of(context).isPresent();
+        SourceTime source = isMerged ? dated : againstHistory(dated);
+        if ((isMerged || !isChange) && (summary.holdsEvents() || !input.isRowComplete(hash, offset, source))) {
+            hold(input, source, arrival.turn().get(), offset, arrival.value(), isMerged, summary);
+        } else if (isChange) {
+            change(input, key, value, dated, arrival::value, summary);
         } else {
-            hold(
-                    input,
-                    source,
-                    arrival.turn().get(),
-                    offset,
-                    Arrays.copyOfRange(arrival.bytes(), arrival.start(), arrival.end()),
-                    summary);
+            join(input, key, value, againstHistory(dated), input.streamMillis(), summary);
+        }
+    }
+
+    /** If both sides come in one order, an event sees the present row, and no earlier one is kept. */
+    private SourceTime againstHistory(SourceTime source) {
+        TableLookup<K, V> lookup = stage.tableLookup();
+        return lookup != null && lookup.sides().sharesKeyOrder() ? SourceTime.UNKNOWN : source;
+    }
+
+    private void change(JoinInput input, K key, V value, SourceTime source, Supplier<byte[]> bytes, Summary summary)
+            throws Exception {
+        TableLookup<K, V> lookup = Objects.requireNonNull(stage.tableLookup());
+        Optional<RowOrder> order = ordersRows.test(lookup)
+                ? RowOrder.of(context, input.rule(), source, lookup.isDeletion(value))
+                : Optional.empty();
+        if (order.isPresent() && order.get().isOvertaken()) {
+            store(order.get().placeInHistory(bytes.get(), summary));
+            return;
+        }
+        boolean isKept = keepReplacedRow(input, againstHistory(source), summary);
+        stage.function().process(key, value, context);
+        order.ifPresent(present -> present.onApplied(isKept, lookup.hasRow(context)));
+        if (!(isKept && input.rule().deletions().isRecorded()) && !lookup.hasRow(context)) {
+            clearForgotten();
         }
     }
 
@@ -133,7 +147,7 @@ public final class AlignedJoin<K, V> {
         return switch (timer.kind()) {
             case JOIN, DROP, DEAD_LETTER -> release(timer.number());
             case TURN, TURN_DROP, TURN_DEAD_LETTER -> new WaitingRecords(context).release(timer.number());
-            case WATERMARK -> Optional.empty();
+            case WATERMARK, FORGET -> Optional.empty();
             case SETTLE -> {
                 if (input == null
                         || !Objects.requireNonNull(stage.tableLookup()).hasRow(context)) {
@@ -149,7 +163,17 @@ public final class AlignedJoin<K, V> {
     }
 
     public void join(@Nullable JoinInput input, K key, HeldEvent event) throws Exception {
-        join(input, key, decode(event.value()), event.source(), event.streamMillis(), summary());
+        V value = decode(event.value());
+        if (input != null && isChange(event)) {
+            change(input, key, value, event.source(), event::value, summary());
+        } else {
+            join(input, key, value, againstHistory(event.source()), event.streamMillis(), summary());
+        }
+    }
+
+    private boolean isChange(HeldEvent record) {
+        TableLookup<K, V> lookup = stage.tableLookup();
+        return lookup != null && lookup.isChange(record.value(), 0, record.value().length);
     }
 
     private void join(@Nullable JoinInput input, K key, V event, SourceTime source, long streamMillis, Summary summary)
@@ -218,22 +242,30 @@ public final class AlignedJoin<K, V> {
     }
 
     private void hold(
-            JoinInput input, SourceTime source, Optional<Turn> turn, long offset, byte[] value, Summary summary) {
+            JoinInput input,
+            SourceTime source,
+            Optional<Turn> turn,
+            long offset,
+            byte[] value,
+            boolean isMerged,
+            Summary summary) {
         long number = summary.nextEvent();
         long dueMillis = Math.max(source.readMillis(), summary.lastDueMillis());
         long holdMillis = Math.max(context.timestampMillis(), context.timers().watermarkMillis() + 1);
-        context.state(JoinState.EVENTS)
-                .put(
-                        number,
-                        new HeldEvent(
-                                source,
-                                offset,
-                                context.timestampMillis(),
-                                holdMillis,
-                                input.streamMillis(),
-                                SourceMark.of(context),
-                                turn,
-                                value));
+        HeldEvent held = new HeldEvent(
+                source,
+                offset,
+                context.timestampMillis(),
+                holdMillis,
+                input.streamMillis(),
+                SourceMark.of(context),
+                turn,
+                value);
+        if (isMerged) {
+            MergedSpellings.of(context).add(held.mark().orElseThrow(), number, held);
+        } else {
+            context.state(JoinState.EVENTS).put(number, held);
+        }
         context.timers().set(new JoinTimer(JoinTimer.Kind.JOIN, dueMillis, number).toTimer());
         if (hasEventTime) {
             context.timers().set(new JoinTimer(JoinTimer.Kind.WATERMARK, holdMillis, number).toTimer());
@@ -247,10 +279,18 @@ public final class AlignedJoin<K, V> {
         HeldEvent event = context.state(JoinState.EVENTS).get(number);
         store(summary().afterReleasing(number));
         context.state(JoinState.EVENTS).remove(number);
-        if (event != null && hasEventTime) {
+        return event != null
+                ? Optional.of(freeWatermark(event, number))
+                : MergedSpellings.of(context)
+                        .takeFirst(plainRule, this::isChange)
+                        .map(head -> freeWatermark(head.record(), head.number()));
+    }
+
+    private HeldEvent freeWatermark(HeldEvent event, long number) {
+        if (hasEventTime) {
             context.timers().cancel(new JoinTimer(JoinTimer.Kind.WATERMARK, event.holdMillis(), number).toTimer());
         }
-        return Optional.ofNullable(event);
+        return event;
     }
 
     /** Returns false if no event can need it. */

@@ -22,6 +22,7 @@ import dev.tidewater.engine.worker.input.InputQueue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -46,6 +47,7 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     private final SenderProgress stream;
     private final SenderProgress table;
     private final JoinRule rule;
+    private final BooleanSupplier mergesSpellings;
 
     /** The table's progress counts as soon as the changes before its mark have been applied. */
     private final SteppedTime appliedTable = new SteppedTime();
@@ -76,7 +78,9 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
             CoverageSink coverage,
             SenderProgress stream,
             SenderProgress table,
-            JoinRule rule) {
+            JoinRule rule,
+            BooleanSupplier mergesSpellings) {
+        this.mergesSpellings = mergesSpellings;
         this.input = input;
         this.lookup = lookup;
         this.clock = clock;
@@ -104,7 +108,9 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
 
     @Override
     public void onRecord(Records records, int index) {
-        if (isChange(records, index) && records.keyLengths()[index] >= 0) {
+        // Among spellings a change waits too, since it must not overtake an event.
+        boolean mayComeFirst = isChange(records, index) || lookup.joinsSpellingsOfOneKey();
+        if (mayComeFirst && records.keyLengths()[index] >= 0) {
             int hash = Keys.hash(records.data(), records.keyStarts()[index], records.keyLengths()[index]);
             if (input.range().slice().contains(hash)) {
                 changesEnd = records.offsets()[index] + 1;
@@ -118,8 +124,7 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
         InputBatch batch = input.headBatch();
         long readMillis = Envelope.sourceOf(batch.records(), input.headIndex()).readMillis();
         return !isPast(table.readMillis(), readMillis)
-                && !lookup.sides().sharesKeyOrder()
-                && !isChange(batch.records(), input.headIndex())
+                && (lookup.sides().sharesKeyOrder() ? mergesSpellings() : !isChange(batch.records(), input.headIndex()))
                 && nowNanos - batch.readNanos() < MAX_QUEUE_NANOS
                 && fetcher.readsOnFor(input);
     }
@@ -194,28 +199,29 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     }
 
     /**
-     * Counts a record as read just now if its reader's clock may be behind. That is so when nodes restart after the clock had leapt, and
-     * the marks from before the restart would then seem to be later than the record.
+     * See {@link SenderProgress#onThisClock}.
      *
      * @param heldUntilMillis the time that its key's held events wait for
      */
     SourceTime onThisClock(SourceTime source, boolean isChange, long heldUntilMillis) {
         clock.observeStored(heldUntilMillis);
-        long readMillis = source.readMillis();
-        boolean mayBeBehind = clock.precedesLeap(readMillis)
-                || readMillis + ProgressClock.TOLERANCE_MILLIS < (isChange ? table : stream).deliveredMillis();
-        return mayBeBehind && readMillis != WatermarkRule.NONE ? source.readAt(clock.nowMillis()) : source;
+        return (isChange ? table : stream).onThisClock(source);
     }
 
     /** Whether the row of the event at an offset has had every change that Kafka had acknowledged when the event was read. */
     boolean isRowComplete(int hash, long offset, SourceTime event) {
-        boolean mayChange = changesEndByHash[hash % HASH_BUCKETS] > offset;
+        boolean mayChange = changesEndByHash[hash % HASH_BUCKETS] > offset + 1;
         return isPast(mayChange ? appliedTable.advanceTo(input.position()) : table.readMillis(), event.readMillis());
     }
 
     /** See {@link Checkpoint#sweptDeletionMillis}. */
     public long sweptDeletionMillis() {
         return rule.deletions().latestMillis();
+    }
+
+    /** Whether its records go through {@link MergedSpellings}. */
+    boolean mergesSpellings() {
+        return mergesSpellings.getAsBoolean();
     }
 
     JoinRule rule() {

@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.join;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.SourceMark;
@@ -32,6 +33,10 @@ public final class JoinState {
     static final MapSpec<Long, HeldEvent> EVENTS =
             new MapSpec<>(NAME_START + ".events", Codecs.LONG, codec(HeldEvent::toBytes, HeldEvent::read));
 
+    /** Takes their place for {@link MergedSpellings}, and has changes too. */
+    static final MapSpec<byte[], HeldEvent> BY_SPELLING =
+            new MapSpec<>(NAME_START + ".by-spelling", Codecs.BYTES, EVENTS.valueCodec());
+
     /**
      * In the order of the changes that replaced them. A key is its change's timestamp, unless that is {@linkplain EarlierRow#outOfOrderStamp out
      * of order}.
@@ -52,6 +57,10 @@ public final class JoinState {
     static final ValueSpec<RowOrder.Latest> LATEST_CHANGE =
             new ValueSpec<>(NAME_START + ".spelling", codec(RowOrder.Latest::toBytes, RowOrder.Latest::read));
 
+    /** Those of a stage that has no join of this kind, and orders a table's changes. */
+    static final MapSpec<byte[], ChangeNotes.Note> NOTES = new MapSpec<>(
+            NAME_START + ".notes", Codecs.BYTES, codec(ChangeNotes.Note::toBytes, ChangeNotes.Note::read));
+
     /** See {@link WaitingRecords}. A stage needs no join to have these two. */
     static final ValueSpec<Waiting> WAITING =
             new ValueSpec<>(NAME_START + ".turns", codec(Waiting::toBytes, Waiting::read));
@@ -64,8 +73,10 @@ public final class JoinState {
             new ValueSpec<>(SUMMARY.name(), Codecs.BYTES),
             new ValueSpec<>(FORGOTTEN.name(), Codecs.BYTES),
             new ValueSpec<>(LATEST_CHANGE.name(), Codecs.BYTES),
+            new MapSpec<>(NOTES.name(), Codecs.BYTES, Codecs.BYTES),
             new MapSpec<>(FLOORS.name(), Codecs.BYTES, Codecs.BYTES),
             new MapSpec<>(EVENTS.name(), Codecs.BYTES, Codecs.BYTES),
+            new MapSpec<>(BY_SPELLING.name(), Codecs.BYTES, Codecs.BYTES),
             new MapSpec<>(ROWS.name(), Codecs.BYTES, Codecs.BYTES),
             new MapSpec<>(OUT_OF_ORDER.name(), Codecs.BYTES, Codecs.BYTES),
             new ValueSpec<>(WAITING.name(), Codecs.BYTES),
@@ -404,6 +415,11 @@ public final class JoinState {
 
     public static boolean includes(String stateName) {
         return stateName.startsWith(NAME_START);
+    }
+
+    /** Whether a stage has such state and such timers, besides those of turns. */
+    public static boolean isKeptBy(Stage<?, ?> stage) {
+        return stage.tableLookup() != null || !stage.ordersRowsFrom().isEmpty();
     }
 
     /** Whether any stage behind a {@code keyBy} may have it, with or without a join. */

@@ -25,6 +25,8 @@ public record JoinTimer(Kind kind, long atMillis, long number) {
         SWEEP('s'),
         /** Deletes what {@link RowOrder} has noted of a deleted row, once no older change can come. */
         SETTLE('l'),
+        /** Deletes the {@link ChangeNotes} that no older change can need any more. It goes by the time of day. */
+        FORGET('f'),
         /** Runs a record that has waited for its turn. This and the next two lie in a line of their own, which knows their letters. */
         TURN('t'),
         /** As {@link #DROP}, for a {@link #TURN}. */
@@ -83,6 +85,6 @@ public record JoinTimer(Kind kind, long atMillis, long number) {
 
     /** A time that some node's clock has shown. */
     long setMillis() {
-        return kind == Kind.SWEEP ? atMillis - number : atMillis;
+        return kind == Kind.SWEEP || kind == Kind.FORGET ? atMillis - number : atMillis;
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.join;
 
+import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.SourceMark;
@@ -37,8 +38,11 @@ public final class Joins {
     private final ProgressClock clock;
     private final TimeOfDay timeOfDay;
 
-    /** The stages that have a join, or send to one directly or through others. */
-    private final StagesOnTheWay involved;
+    /** The stages that have a join or order a table's changes, and those that send to one directly or through others. */
+    private final StagesOnTheWay everInvolved;
+
+    /** Those of them that count at the job's present feature level. */
+    private StagesOnTheWay involved;
 
     /** The same for broadcast tables. Those stages pass on source times, but send no marks. */
     private final StagesOnTheWay toLookups;
@@ -60,6 +64,7 @@ public final class Joins {
         this.clock = clock;
         this.topology = topology;
         List<Stage<?, ?>> stages = job.stages();
+        this.everInvolved = new StagesOnTheWay(job, JoinState::isKeptBy);
         this.involved = new StagesOnTheWay(job, stage -> stage.tableLookup() != null);
         this.toLookups =
                 new StagesOnTheWay(job, stage -> !stage.broadcastTables().isEmpty());
@@ -71,6 +76,7 @@ public final class Joins {
 
     public void update(JobTopology latest) {
         topology = latest;
+        involved = topology.has(Feature.ORDERED_TABLES) ? everInvolved : involved;
         takesTurns.clear();
         new StagesOnTheWay(
                         job,
@@ -148,17 +154,32 @@ public final class Joins {
                 && merging.stream().anyMatch(join -> orderOf(join).orElse(null) == JoinOrder.ARRIVAL);
     }
 
-    /** The same for a table's changes, and the {@link RowOrder} of some join. */
+    /** The same for a table's changes, and the {@link RowOrder} of some stage. */
     public BooleanSupplier needOfRowOrder(Stage<?, ?> input) {
         List<TableLookup<?, ?>> fed = job.stages().stream()
                 .<TableLookup<?, ?>>flatMap(stage -> Optional.ofNullable(stage.tableLookup()).stream())
                 .filter(lookup -> leadsTo(lookup.sides().table(), input))
                 .toList();
-        return () -> !fed.isEmpty() && fed.stream().anyMatch(this::ordersRowsOf);
+        boolean feedsOthers = job.stages().stream()
+                .map(Stage::ordersRowsFrom)
+                .anyMatch(senders -> !senders.isEmpty() && leadsTo(senders, input));
+        return () -> (feedsOthers && topology.has(Feature.ORDERED_TABLES))
+                || (!fed.isEmpty() && fed.stream().anyMatch(this::ordersRowsOf));
+    }
+
+    /** For the calls that have this context. */
+    public <K, V> AlignedJoin<K, V> newJoin(Stage<K, V> stage, Context context) {
+        JoinRule rule = newRule(job.stages().indexOf(stage), 0);
+        return new AlignedJoin<>(stage, job.hasEventTime(stage), this::ordersRowsOf, rule, context);
+    }
+
+    /** For the calls that have this context. */
+    public ChangeNotes newNotes(int stage, Context context) {
+        return new ChangeNotes(context, newRule(stage, 0), timeOfDay);
     }
 
     /** Whether a join keeps a {@link RowOrder}. One whose stream and table are one key's records has them in order already. */
-    public boolean ordersRowsOf(TableLookup<?, ?> lookup) {
+    private boolean ordersRowsOf(TableLookup<?, ?> lookup) {
         return lookup.hasRowsWithSeveralSpellings()
                 ? topology.has(Feature.SPELLED_ROWS)
                 : lookup.hasRowsAsSent() && !lookup.sides().sharesKeyOrder() && topology.has(Feature.ORDERED_ROWS);
@@ -207,6 +228,17 @@ public final class Joins {
         return involved.include(stage);
     }
 
+    /** Whether it does now, or will once the job's feature level has been raised. */
+    public boolean mayInvolve(int stage) {
+        return everInvolved.include(stage);
+    }
+
+    /** Whether the records of an input's partition are of use only with their windows. */
+    public boolean needsWindowsIn(int partition) {
+        int stage = topology.stageOf(partition);
+        return involves(stage) || leadsToLookups(stage);
+    }
+
     /**
      * Null if the range has nothing to do with a join, and reads no input for lookups. A join's range that cuts a key group can have no timers, so it takes
      * records as they arrive. Only an earlier build makes such a range, and the leader replaces it.
@@ -217,7 +249,7 @@ public final class Joins {
         InputQueue input = sources.getFirst();
         int number = topology.stageOf(input.range().partition());
         Stage<?, ?> stage = job.stages().get(number);
-        if (!involved.include(number) && (stage.isInternal() || !leadsToLookups(number))) {
+        if (!mayInvolve(number) && (stage.isInternal() || !leadsToLookups(number))) {
             return null;
         }
         if (!stage.isInternal()) {
@@ -234,13 +266,18 @@ public final class Joins {
                 order.coverage(),
                 progressOf(lookup.sides().stream(), input),
                 progressOf(lookup.sides().table(), input),
-                new JoinRule(
-                        clock,
-                        timeOfDay,
-                        () -> loadStartMillis[number],
-                        () -> orderOf(number),
-                        () -> topology.has(Feature.JOIN_FLOORS),
-                        new SweptDeletions(start.sweptDeletionMillis(), () -> topology.has(Feature.TICKS))));
+                newRule(number, start.sweptDeletionMillis()),
+                () -> lookup.joinsSpellingsOfOneKey() && topology.has(Feature.MERGED_SPELLINGS));
+    }
+
+    private JoinRule newRule(int stage, long sweptDeletionMillis) {
+        return new JoinRule(
+                clock,
+                timeOfDay,
+                () -> loadStartMillis[stage],
+                () -> orderOf(stage),
+                () -> topology.has(Feature.JOIN_FLOORS),
+                new SweptDeletions(sweptDeletionMillis, () -> topology.has(Feature.TICKS)));
     }
 
     /** Says whose turn it is. A range's calls begin only in its own turn. */

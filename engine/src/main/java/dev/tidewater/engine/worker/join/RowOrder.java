@@ -4,6 +4,7 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.engine.protocol.InputState;
+import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.time.WatermarkRule;
@@ -33,6 +34,21 @@ final class RowOrder {
      */
     record Change(
             int origin, long partition, long offset, long stampMillis, long sentAfterMillis, long arrivedByMillis) {
+        static final int BYTES = Integer.BYTES + 5 * Long.BYTES;
+
+        static Change readFrom(ByteBuffer in) {
+            return new Change(in.getInt(), in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong());
+        }
+
+        ByteBuffer writeTo(ByteBuffer out) {
+            return out.putInt(origin)
+                    .putLong(partition)
+                    .putLong(offset)
+                    .putLong(stampMillis)
+                    .putLong(sentAfterMillis)
+                    .putLong(arrivedByMillis);
+        }
+
         private boolean hasPartition() {
             return partition != SourceMark.UNKNOWN_PARTITION;
         }
@@ -73,17 +89,18 @@ final class RowOrder {
 
     private final Context context;
     private final JoinRule rule;
-    private final ValueState<Latest> latest;
     private final SourceTime source;
     private final Change change;
-    private final boolean isDeletion;
+    private final boolean winsATie;
 
-    private RowOrder(Context context, JoinRule rule, SourceTime source, SourceMark mark, boolean isDeletion) {
-        // A loaded change has given up its stamp, and has that for its call's time.
-        long stampMillis = source.hasStamp() ? source.stampMillis() : context.timestampMillis();
+    /**
+     * @param callMillis the time of the change's call. A loaded change has given up its stamp, and has that here
+     * @param winsATie whether it comes before another partition's change with the same timestamp
+     */
+    RowOrder(Context context, JoinRule rule, SourceTime source, long callMillis, SourceMark mark, boolean winsATie) {
+        long stampMillis = source.hasStamp() ? source.stampMillis() : callMillis;
         this.context = context;
         this.rule = rule;
-        this.latest = context.state(JoinState.LATEST_CHANGE);
         this.source = source;
         this.change = new Change(
                 mark.origin(),
@@ -92,12 +109,16 @@ final class RowOrder {
                 stampMillis,
                 source.sentAfterMillis(),
                 source.arrivedByMillis());
-        this.isDeletion = isDeletion;
+        this.winsATie = winsATie;
     }
 
-    /** For the call's change. It is empty if that does not say where it comes from. */
+    /**
+     * For the call's change. It is empty if that does not say where it comes from. Of two with one timestamp a deletion comes first: a sender that
+     * respells a row deletes it and writes it again at once, whereas one that deletes it does so under the row's own spelling too.
+     */
     static Optional<RowOrder> of(Context context, JoinRule rule, SourceTime source, boolean isDeletion) {
-        return SourceMark.of(context).map(mark -> new RowOrder(context, rule, source, mark, isDeletion));
+        return SourceMark.of(context)
+                .map(mark -> new RowOrder(context, rule, source, context.timestampMillis(), mark, isDeletion));
     }
 
     /** Names a partition in the present reading of its topic. A job from a savepoint of the same topic goes on with that reading. */
@@ -119,12 +140,16 @@ final class RowOrder {
         }
     }
 
+    Change change() {
+        return change;
+    }
+
     boolean isOvertaken() {
-        Latest last = latest.get();
+        Latest last = latest().get();
         return last != null && isOvertakenBy(last.change);
     }
 
-    private boolean isOvertakenBy(Change other) {
+    boolean isOvertakenBy(Change other) {
         boolean arePlaced = change.hasPartition() && other.hasPartition();
         if (arePlaced && change.partition == other.partition) {
             // One sender's key keeps its order on the way here. An offset may be read again after a reset, or be used
@@ -148,10 +173,7 @@ final class RowOrder {
                 || (source.dating() == SourceTime.Dating.BY_WINDOW && change.sentAfterMillis != WatermarkRule.NONE);
     }
 
-    /**
-     * Whether the call's change came before one of another partition. Of two with one timestamp a deletion comes first: a sender that respells a
-     * row deletes it and writes it again at once, whereas one that deletes it does so under the row's own spelling too.
-     */
+    /** Whether the call's change came before one of another partition. */
     private boolean precedes(long stampMillis, long sentAfterMillis, long arrivedByMillis) {
         if (change.stampMillis < 0 || change.sentAfterMillis > arrivedByMillis) {
             return false;
@@ -159,11 +181,27 @@ final class RowOrder {
         if (rule.isSurelyBefore(change.arrivedByMillis, sentAfterMillis)) {
             return true;
         }
-        // A stamp from before its own window is no reason to put it ahead of a sound one.
-        boolean isAloneEarly = source.dating() == SourceTime.Dating.BY_WINDOW_AFTER_STAMP
-                && (sentAfterMillis == WatermarkRule.NONE
-                        || !SourceTime.isEarly(stampMillis, rule.timeOfDayAt(sentAfterMillis)));
-        return change.stampMillis == stampMillis ? isDeletion : change.stampMillis < stampMillis && !isAloneEarly;
+        boolean isEarly = source.dating() == SourceTime.Dating.BY_WINDOW_AFTER_STAMP;
+        boolean isOtherEarly = sentAfterMillis != WatermarkRule.NONE
+                && SourceTime.isEarly(stampMillis, rule.timeOfDayAt(sentAfterMillis));
+        // A stamp from before its own window says nothing beside a sound one, so any other evidence counts first.
+        boolean isOneEarly = source.hasWindow() && isEarly != isOtherEarly;
+        if (isOneEarly && showsWhichCameFirst(sentAfterMillis, arrivedByMillis)) {
+            return change.arrivedByMillis < arrivedByMillis && sentAfterMillis != WatermarkRule.NONE;
+        }
+        return change.stampMillis == stampMillis ? winsATie : change.stampMillis < stampMillis;
+    }
+
+    /**
+     * Whether the ends of two windows that overlap, or else the order of reading, tell which change was first. They do if either change was seen to
+     * arrive, or the other was there before the job. Within one gap or one tick of a backlog, they tell only which partition was read first.
+     */
+    private boolean showsWhichCameFirst(long sentAfterMillis, long arrivedByMillis) {
+        boolean wasEitherSeen = source.isPrompt() || arrivedByMillis <= sentAfterMillis + SourceTime.PROMPT_MILLIS;
+        boolean areOfOneTick = source.isFromBacklog()
+                && Math.abs(change.arrivedByMillis - arrivedByMillis) <= ProgressClock.TOLERANCE_MILLIS;
+        return (wasEitherSeen && !areOfOneTick)
+                || (sentAfterMillis == WatermarkRule.NONE && change.sentAfterMillis != WatermarkRule.NONE);
     }
 
     private boolean precedes(Map.Entry<Long, EarlierRow> other) {
@@ -173,23 +211,27 @@ final class RowOrder {
 
     /** Gives an overtaken change to the events that were sent between it and the next, and returns the summary that follows. */
     Summary placeInHistory(byte[] value, Summary summary) {
-        Latest last = latest.get();
+        Latest last = latest().get();
         if (last == null || change.stampMillis < last.historyFromMillis) {
             return summary;
         }
         if (!source.hasStamp()) {
-            latest.set(new Latest(last.change, change.stampMillis));
+            latest().set(new Latest(last.change, change.stampMillis));
         }
         return RowHistory.of(context).insert(source, value, summary, this::precedes);
     }
 
     /** @param isInHistory whether the row that the change has replaced is kept */
     void onApplied(boolean isInHistory, boolean hasRow) {
-        Latest last = latest.get();
+        Latest last = latest().get();
         long historyFromMillis = last == null ? -1 : last.historyFromMillis;
-        latest.set(new Latest(change, isInHistory ? historyFromMillis : change.stampMillis));
+        latest().set(new Latest(change, isInHistory ? historyFromMillis : change.stampMillis));
         if (!hasRow) {
             context.timers().set(new JoinTimer(JoinTimer.Kind.SETTLE, source.readMillis(), 0).toTimer());
         }
+    }
+
+    private ValueState<Latest> latest() {
+        return context.state(JoinState.LATEST_CHANGE);
     }
 }

@@ -1,9 +1,12 @@
 package dev.tidewater.engine.worker.join;
 
+import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.LowestMark;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.RangeWatermark;
+import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputQueue;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -48,6 +51,22 @@ public final class SenderProgress implements InputProgress, Frontier.Reader {
     /** The progress once the range has processed all that it has read. */
     public long readMillis() {
         return marks.lowest();
+    }
+
+    /** Whether its range has whole key groups. The leader replaces one that has not, if it needs timers. */
+    public boolean admitsTimers() {
+        return !KeyGroups.isCutBy(input.range().slice());
+    }
+
+    /**
+     * Counts a record as read just now if its reader's clock may be behind. That is so when nodes restart after the clock had leapt, and
+     * the marks from before the restart would then seem to be later than the record.
+     */
+    SourceTime onThisClock(SourceTime source) {
+        long readMillis = source.readMillis();
+        boolean mayBeBehind =
+                clock.precedesLeap(readMillis) || readMillis + ProgressClock.TOLERANCE_MILLIS < deliveredMillis();
+        return mayBeBehind && readMillis != WatermarkRule.NONE ? source.readAt(clock.nowMillis()) : source;
     }
 
     public int slowestPartition() {

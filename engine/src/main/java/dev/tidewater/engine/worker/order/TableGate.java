@@ -84,7 +84,7 @@ public final class TableGate implements Gate, Hold {
     @Override
     public boolean admitsEvent() {
         // The window is asked for first, so that its question to Kafka goes out with that of the tables.
-        boolean hasWindow = windows == null || windows.admits(input.headBatch(), input.headIndex());
+        boolean hasWindow = windows == null || !needsWindows() || windows.admits(input.headBatch(), input.headIndex());
         boolean hasTurn = turns == null
                 || (turns.admits(input.headBatch(), input.headIndex()) && turns.admits(input.lazyWatermark()));
         return (join == null || !join.keepsHeadWaiting(loop.nanos(), inputs))
@@ -95,7 +95,7 @@ public final class TableGate implements Gate, Hold {
 
     /** Whether the events of a batch may be started ahead of their turns. */
     public boolean admitsAhead(InputBatch batch) {
-        boolean hasWindows = windows == null || windows.admits(batch);
+        boolean hasWindows = windows == null || !needsWindows() || windows.admits(batch);
         boolean hasTurns = turns == null || turns.admits(batch, batch.records().count() - 1);
         return areTablesReadFor(batch) && hasWindows && hasTurns;
     }
@@ -133,6 +133,10 @@ public final class TableGate implements Gate, Hold {
         if (turns != null && !isStopped) {
             turns.tick(firedThrough.getAsLong());
         }
+    }
+
+    private boolean needsWindows() {
+        return joins.needsWindowsIn(input.range().partition());
     }
 
     private boolean areTablesReadFor(InputBatch batch) {

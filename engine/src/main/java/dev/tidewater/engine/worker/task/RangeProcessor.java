@@ -22,6 +22,7 @@ import dev.tidewater.engine.worker.input.PlacementWatch;
 import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.JoinInput;
+import dev.tidewater.engine.worker.join.SenderProgress;
 import dev.tidewater.engine.worker.metrics.Sampler;
 import dev.tidewater.engine.worker.metrics.StageMeter;
 import dev.tidewater.engine.worker.migration.RangeState;
@@ -101,7 +102,11 @@ public final class RangeProcessor {
         this.state = state;
         this.backend = state.backend();
         ChangedCells changes = new ChangedCells(backend, taskContext.draft());
-        boolean hasOwnTimers = stages.layout().hasTimers(partition) || join != null;
+        boolean hasOwnTimers = stages.layout().hasTimers(partition)
+                || join != null
+                || (progress instanceof SenderProgress senders
+                        && senders.admitsTimers()
+                        && !call.stage().ordersRowsFrom().isEmpty());
         boolean holdsRecords =
                 start.broadcastPast().filter(BroadcastPast::mayHoldRecords).isPresent();
         Optional<TurnOrder> turns =
