@@ -798,6 +798,7 @@
 - [TC4. A join did not wait for its table if the stream first passed a function or a window](bugs/bug-TC4-join-behind-a-function-does-not-wait.md)
 - [TC5. Before the first watermark, state that a processing-time timer wrote expired at once](bugs/bug-TC5-state-expires-before-the-first-watermark.md)
 - [TC6. An upsert topic ended on a key's old value if the key left the cache in mid-commit](bugs/bug-TC6-an-upsert-goes-back-after-an-eviction.md)
+- [TD1. After a reset for a lost tail, a re-keyed table went back to older rows](bugs/bug-TD1-a-rewind-lets-older-changes-win.md)
 - [TD1. `replace-journal --go-back` waited for ever for a savepoint whose worker had died](bugs/bug-TD1-savepoint-with-no-copier.md)
 - [TE1. Compaction during the first load of an `asTable()` gave a wrong join](bugs/bug-TE1-as-table-in-a-backlog.md)
 - [TE2. A late row was mapped once for each join](bugs/bug-TE2-late-row-mapped-twice.md)

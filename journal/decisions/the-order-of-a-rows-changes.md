@@ -13,7 +13,7 @@ From feature level 4, a change's mark names its partition, and each row has a no
 | two partitions, windows apart | their windows |
 | two partitions, windows that overlap | their timestamps. If those are equal, a deletion comes first, and otherwise their arrival decides |
 
-A reset that rewinds the input, or another topic, begins a new *reading* of the table. Across two readings only windows count.
+Across two topics only windows count. So they do within one partition across a reset that has rewound the input.
 
 The last row has two exceptions. If just one change is stamped before its own window, the ends of the windows decide, unless both lie in one gap or one tick ([FC4](../bugs/bug-FC4-a-backdated-change-wins-if-it-is-read-last.md)). And if a growth has moved one key, its earlier partition is read first. A timestamp overrules that only if a broker gave it, or it lies within its window.
 

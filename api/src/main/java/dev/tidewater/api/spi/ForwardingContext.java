@@ -24,7 +24,12 @@ import org.jspecify.annotations.Nullable;
  * forwarded here and nowhere else. A job has no need of this class.
  */
 public abstract class ForwardingContext
-        implements Context, SourceMark.Carrier, RowChange.Carrier, SkippedTimer.Carrier, StoredFormats {
+        implements Context,
+                SourceMark.Carrier,
+                RowChange.Carrier,
+                SkippedTimer.Carrier,
+                LateAtSource.Carrier,
+                StoredFormats {
     protected final Context plain;
 
     protected ForwardingContext(Context plain) {
@@ -62,6 +67,11 @@ public abstract class ForwardingContext
     @Override
     public boolean isLateEvent() {
         return plain.isLateEvent();
+    }
+
+    @Override
+    public boolean wasLateAtSource() {
+        return LateAtSource.appliesTo(plain);
     }
 
     @Override

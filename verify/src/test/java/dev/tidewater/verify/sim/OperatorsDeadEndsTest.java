@@ -55,8 +55,7 @@ class OperatorsDeadEndsTest {
 
         Throwable refusal = catchThrowable(() -> rekeyed.applyTo(withTimer, List.of()));
 
-        KnownBug.expectFailure(
-                "UW3", "to \"in\":\"checked\"", () -> assertThat(refusal).hasMessageContaining("byKey()"));
+        assertThat(refusal).hasMessageContainingAll("byKey()", "Only if every sender spells keys exactly");
     }
 
     @Test
@@ -78,10 +77,7 @@ class OperatorsDeadEndsTest {
         });
 
         assertThat(refusals).isNotEmpty();
-        KnownBug.expectFailure(
-                "UW5",
-                "--graph-version 2",
-                () -> assertThat(refusals.getFirst()).contains("upgrade"));
+        assertThat(refusals.getFirst()).contains("upgrade");
     }
 
     @Test

@@ -489,6 +489,29 @@ class OrderOfRowChangesTest {
             assertThat(lookUpEachRow()).containsOnly("newer");
         }
 
+        /** The older changes wait in a partition that has lost other rows' changes, until the operator has reset it. */
+        @Test
+        void alsoIfAResetFollowsALostTail() {
+            startJoining();
+            List<SimPartition> partitions = cluster.kafka().partitions(ROWS);
+            SimPartition blocked = partitions.getFirst();
+            IntStream.range(0, 50).forEach(_ -> write(blocked, "filler", "nobody lost", nowMillis()));
+            pass(10);
+            blocked.truncate(0);
+            pass(10);
+            LOWER.forEach(customer -> write(blocked, "a " + customer, customer + " older", nowMillis()));
+            pass(2);
+            LOWER.forEach(customer -> write(partitions.getLast(), "b " + customer, customer + " newer", nowMillis()));
+            pass(10);
+
+            assertThat(order(new Remedy.ResetInput(ROWS, false, List.of(new InputState.Position(0, 0))))
+                            .kind())
+                    .isEqualTo(RemedyAnswer.Kind.APPLIED);
+            pass(20);
+
+            assertThat(lookUpEachRow()).containsOnly("newer");
+        }
+
         /** The older changes lie behind a record that expires in a full stop, so they are read last. */
         @Test
         void keepsTheNewerChangeIfAResetOnlySkipsAnExpiredHead() {

@@ -20,11 +20,15 @@ import java.util.Optional;
  * newer one.
  *
  * <p>Offsets order the changes of one partition. Those of two go by the windows in which they reached Kafka, and by their timestamps if these overlap.
- * Only windows compare across two <em>readings</em> of a table. A reset that rewinds its input begins a new reading, and so does another topic.
+ * Only windows compare across two topics, and within a partition across a reset that has rewound its input.
  */
 final class RowOrder {
-    /** The low bits of a partition's name are its index. */
+    /** A partition's name has its index in the low bits, then its input's last rewind, and then its topic. */
     private static final int INDEX_BITS = 20;
+
+    private static final int REWIND_BITS = 16;
+    private static final long REWIND_MASK = ((1L << REWIND_BITS) - 1) << INDEX_BITS;
+    private static final int TOPIC_SHIFT = INDEX_BITS + REWIND_BITS;
 
     /**
      * A change of the row.
@@ -128,8 +132,8 @@ final class RowOrder {
                 .mapToLong(reset -> reset.firstEpoch().number())
                 .max()
                 .orElse(0);
-        long reading = input.topicId().low() + 31 * (topic.hashCode() + 31 * lastReset);
-        return ((reading << INDEX_BITS) | index) & Long.MAX_VALUE;
+        long ofTopic = (input.topicId().low() + 31L * topic.hashCode()) << TOPIC_SHIFT;
+        return (ofTopic | ((lastReset << INDEX_BITS) & REWIND_MASK) | index) & Long.MAX_VALUE;
     }
 
     /** Deletes the note of a deleted row, once the table has delivered all that Kafka had at a time. */
@@ -158,7 +162,8 @@ final class RowOrder {
                     && change.offset < other.offset
                     && change.sentAfterMillis <= other.arrivedByMillis;
         }
-        boolean isOfAnotherReading = arePlaced && change.partition >>> INDEX_BITS != other.partition >>> INDEX_BITS;
+        long difference = change.partition ^ other.partition;
+        boolean isOfAnotherReading = arePlaced && (difference >>> TOPIC_SHIFT != 0 || (difference & ~REWIND_MASK) == 0);
         // Such a key has moved in a growth, and its earlier partition is read first. Only a writer that learnt late of
         // the growth makes that wrong.
         boolean keepsItsPlace = change.origin == other.origin && !(arePlaced && stampTellsArrival());
