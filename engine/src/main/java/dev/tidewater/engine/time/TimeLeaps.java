@@ -7,11 +7,12 @@ import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.TimeProblem;
 import dev.tidewater.engine.time.BoundedLateness.Timestamps;
+import dev.tidewater.engine.time.TimesAhead.Timed;
 import java.time.Instant;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,10 +85,10 @@ public final class TimeLeaps {
                 || surroundings.isBelieved(offset)) {
             return false;
         }
-        LongPredicate goesBack = lateOnlyAfter(before.millis(), next);
-        Optional<long[]> following = times.after(records, index);
+        Predicate<Timed> goesBack = lateOnlyAfter(before.millis(), next);
+        Optional<List<Timed>> following = times.after(records, index);
         if (following.isPresent()) {
-            if (Arrays.stream(following.get()).noneMatch(goesBack)) {
+            if (following.get().stream().noneMatch(goesBack)) {
                 return false;
             }
             long millis = acceptedTimestamps.of(records, index);
@@ -95,11 +96,11 @@ public final class TimeLeaps {
                 return false;
             }
             following = acceptedTimes.after(records, index);
-            if (following.isPresent() && contradict(following.get(), goesBack, next, keepsUp)) {
+            if (following.isPresent() && contradict(following.get(), goesBack, millis, next, keepsUp)) {
                 question = new Question(
                         offset,
                         millis,
-                        Arrays.stream(following.get()).filter(goesBack).count());
+                        following.get().stream().filter(goesBack).count());
             }
         }
         looking = following.isEmpty();
@@ -137,23 +138,29 @@ public final class TimeLeaps {
     }
 
     /** A partition's first record has nothing before it, so it is a leap only from the records that are far behind it. */
-    private LongPredicate lateOnlyAfter(long before, long next) {
+    private Predicate<Timed> lateOnlyAfter(long before, long next) {
         long limit = ProposedWatermark.orNone(before) == WatermarkRule.NONE ? next - LEAP_MILLIS : next;
-        return millis -> time.tooLateFrom(millis) > before && time.tooLateFrom(millis) <= limit;
+        return record -> time.tooLateFrom(record.millis()) > before && time.tooLateFrom(record.millis()) <= limit;
     }
 
-    /** A range that keeps up sees only what happened to be sent together with the leap, so a few such records say nothing. */
-    private boolean contradict(long[] following, LongPredicate goesBack, long next, boolean keepsUp) {
+    /**
+     * A range that keeps up sees only what happened to be sent together with the leap, so a few such records say nothing. Nor does
+     * a lone one in a backlog, which is only one record's word against another's, unless it was sent before the leap's time had come.
+     */
+    private boolean contradict(
+            List<Timed> following, Predicate<Timed> goesBack, long leapMillis, long next, boolean keepsUp) {
         int back = 0;
         int onTime = 0;
-        for (long millis : following) {
-            back += goesBack.test(millis) ? 1 : 0;
-            onTime += time.tooLateFrom(millis) > next ? 1 : 0;
+        for (Timed record : following) {
+            back += goesBack.test(record) ? 1 : 0;
+            onTime += time.tooLateFrom(record.millis()) > next ? 1 : 0;
             if (back - onTime >= CLEAR_LEAD) {
                 return true;
             }
         }
-        return !keepsUp && back > 0 && back >= onTime;
+        boolean isOneStraggler =
+                back == 1 && following.stream().filter(goesBack).allMatch(record -> record.stampMillis() >= leapMillis);
+        return !keepsUp && back > 0 && back >= onTime && !isOneStraggler;
     }
 
     private static Timestamps credible(EventTime<?> time, Timestamps timestamps) {

@@ -6,6 +6,7 @@ import dev.tidewater.engine.time.BoundedLateness.Timestamps;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -31,7 +32,8 @@ public final class TimesAhead {
     /** A time may take a call of the job's function, and the worker has other things to do. */
     private static final long MAX_NANOS_AT_ONCE = 50_000_000;
 
-    private record Timed(long offset, long millis) {}
+    /** @param stampMillis its Kafka timestamp */
+    record Timed(long offset, long millis, long stampMillis) {}
 
     private record Answer(long fromOffset, Result<Records> result) {}
 
@@ -54,7 +56,7 @@ public final class TimesAhead {
     }
 
     /** It is empty if the caller must ask again shortly. The offsets that are asked about must not go back. */
-    Optional<long[]> after(Records records, int index) {
+    Optional<List<Timed>> after(Records records, int index) {
         long offset = records.offsets()[index];
         while (!known.isEmpty() && known.getFirst().offset() <= offset) {
             known.removeFirst();
@@ -69,7 +71,7 @@ public final class TimesAhead {
                 return Optional.empty();
             }
         }
-        return Optional.of(known.stream().limit(WANTED).mapToLong(Timed::millis).toArray());
+        return Optional.of(known.stream().limit(WANTED).toList());
     }
 
     /** The range reads its batch again after each of these, so one must cover as many large records as that has. */
@@ -120,7 +122,7 @@ public final class TimesAhead {
                 return known.size() >= WANTED;
             }
             if (millis != WatermarkRule.NONE) {
-                known.add(new Timed(records.offsets()[i], millis));
+                known.add(new Timed(records.offsets()[i], millis, records.timestamps()[i]));
             }
             nextOffset = records.offsets()[i] + 1;
             if (nanos.getAsLong() > deadlineNanos) {

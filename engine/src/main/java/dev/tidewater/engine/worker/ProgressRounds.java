@@ -2,9 +2,11 @@ package dev.tidewater.engine.worker;
 
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.worker.input.FollowerWatch;
 import dev.tidewater.engine.worker.join.ConfirmedEnds;
 import dev.tidewater.engine.worker.join.Joins;
 import dev.tidewater.engine.worker.task.RangeTask;
@@ -12,6 +14,8 @@ import dev.tidewater.engine.worker.task.TaskContext;
 import dev.tidewater.engine.worker.ticks.ClockFollower;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Decides when a term's ranges confirm the ends of their partitions for the joins. A round ends in marks to every partition of
@@ -43,6 +47,7 @@ final class ProgressRounds {
     private final ControllerLink link;
     private final JobIdleness idleness;
     private final ClockFollower follower;
+    private final Map<String, FollowerWatch> replication = new HashMap<>();
     private long nextFollowNanos = Long.MIN_VALUE;
     private long wishNanos;
     private long announcedNanos;
@@ -143,6 +148,18 @@ final class ProgressRounds {
         }
     }
 
+    private void heedFollowers(int partition, ConfirmedEnds ends) {
+        JobTopology layout = context.inputs().layout();
+        int stage = layout.stageOf(partition);
+        if (joins.isStreamOfAJoin(stage)) {
+            FollowerWatch watch = replication.computeIfAbsent(
+                    layout.source(partition).topic(),
+                    topic -> new FollowerWatch(
+                            loop, context.termContext().ports().log(), topic));
+            ends.heed(watch, layout.inputs().get(stage).topicPartitions(), IDLE_ROUND_NANOS);
+        }
+    }
+
     private void makeRound() {
         nextRoundNanos = Long.MAX_VALUE;
         lastRoundNanos = loop.nanos();
@@ -161,6 +178,7 @@ final class ProgressRounds {
                 range.whileOpen().ifPresent(open -> open.inputTime().onMarksWanted());
             }
             if (range.whileOpen().map(open -> open.tables().progress()).orElse(null) instanceof ConfirmedEnds ends) {
+                heedFollowers(range.range().partition(), ends);
                 ends.ask(context.termContext().ports(), context.inputs().layout(), isWanted, context.wake());
             }
         }

@@ -34,9 +34,7 @@ class NeedlessQuestionsTest {
 
     @Test
     void alsoAfterOneOfTwoSeconds() {
-        List<String> problems = problemsAfterFollowersStallFor(2_000);
-
-        KnownBug.expectFailure("RD3", "order-join", () -> assertThat(problems).isEmpty());
+        assertThat(problemsAfterFollowersStallFor(2_000)).isEmpty();
     }
 
     @Test
@@ -46,9 +44,7 @@ class NeedlessQuestionsTest {
 
     @Test
     void alsoIfOneSenderTakesHalfAMinuteToNotice() {
-        List<String> problems = problemsAfterABrokerDies(30);
-
-        KnownBug.expectFailure("RD4", "order-join", () -> assertThat(problems).isEmpty());
+        assertThat(problemsAfterABrokerDies(30)).isEmpty();
     }
 
     @Test
@@ -58,9 +54,36 @@ class NeedlessQuestionsTest {
 
     @Test
     void alsoAfterOneOfMoreThanThreeMinutes() {
-        List<String> problems = problemsAfterAnOutageOf(200);
+        assertThat(problemsAfterAnOutageOf(200)).isEmpty();
+    }
 
-        KnownBug.expectFailure("KB6", "order-join", () -> assertThat(problems).isEmpty());
+    /** The row's three minutes are over when Kafka returns, and the event comes only later. */
+    @Test
+    void anEventThatWasKeptThroughItGetsTheRowOfItsTime() {
+        Joining job = new Joining();
+        long sentMillis = job.nowMillis();
+        job.passMillis(100);
+        job.write(ROWS, "key", "second");
+        job.passMillis(200);
+        job.cutOffKafkaFor(240);
+        job.pass(8);
+        job.deliverEventOf(sentMillis);
+
+        assertThat(job.problemsAtLast()).isEmpty();
+        assertThat(job.results()).hasSize(31).containsOnly("first");
+    }
+
+    @Test
+    void butOneThatWasOldBeforeItBeganIsAQuestion() {
+        Joining job = new Joining();
+        long sentMillis = job.nowMillis();
+        job.pass(1);
+        job.write(ROWS, "key", "second");
+        job.pass(240);
+        job.cutOffKafkaFor(200);
+        job.deliverEventOf(sentMillis);
+
+        assertThat(job.problemsAtLast()).singleElement().asString().contains("order-join");
     }
 
     @Test
@@ -70,9 +93,8 @@ class NeedlessQuestionsTest {
 
     @Test
     void alsoInABacklog() {
-        List<String> problems = problemsAfterAStraggler(StagedResults::whileTheWorkersAreAway);
-
-        KnownBug.expectFailure("KB7", "believe-time", () -> assertThat(problems).isEmpty());
+        assertThat(problemsAfterAStraggler(StagedResults::whileTheWorkersAreAway))
+                .isEmpty();
     }
 
     @Test
@@ -131,11 +153,8 @@ class NeedlessQuestionsTest {
     /** The table's sender is back at once, and that of the events 5 s later. */
     private static List<String> problemsAfterAnOutageOf(int seconds) {
         Joining job = new Joining();
-        Set<String> hosts = job.cluster.machines().stream().map(Machine::host).collect(Collectors.toSet());
-        Runnable mend = job.world.weather().cut(hosts, Set.of(Weather.KAFKA));
         long startMillis = job.nowMillis();
-        job.pass(seconds);
-        mend.run();
+        job.cutOffKafkaFor(seconds);
         job.write(job.only(ROWS), "key", "second", startMillis + 2_000);
         job.pass(5);
         job.deliverEventOf(startMillis + 1_000);
@@ -178,6 +197,13 @@ class NeedlessQuestionsTest {
                 write(INPUT, "key", "event");
             }
             pass(1);
+        }
+
+        void cutOffKafkaFor(int seconds) {
+            Set<String> hosts = cluster.machines().stream().map(Machine::host).collect(Collectors.toSet());
+            Runnable mend = world.weather().cut(hosts, Set.of(Weather.KAFKA));
+            pass(seconds);
+            mend.run();
         }
 
         void deliverEventOf(long sentMillis) {

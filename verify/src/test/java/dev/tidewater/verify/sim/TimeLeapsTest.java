@@ -52,6 +52,20 @@ class TimeLeapsTest extends StagedTimes {
         assertPublished(before + 90, 0, 1);
     }
 
+    /** Both of the fast sender's times are ahead, so only the next record's timestamp shows it. */
+    @Test
+    void oneRecordIsEnoughIfItWasSentBeforeTheLeapsTime() {
+        readAsBacklog(() -> {
+            produce(0, keyLike("k"), now() - 600_000, now() - 600_000);
+            produce(0, keyLike("k"), now(), now());
+            produce(0, keyLike("k"), now() - 599_000, now() - 599_000);
+        });
+
+        follow("skip-record", false);
+
+        assertPublished(2, 0, 1);
+    }
+
     @Test
     void eachOfTwoLeapsInARowIsAskedAbout() {
         readAsBacklog(() -> sendRuns(7, 5, 2, 1, 0, 1, 7, 5));

@@ -11,7 +11,7 @@ import java.util.Deque;
  * Watches how long a topic's writes wait for followers, for as long as one of its partitions is quiet. A broker takes a sender's
  * requests one at a time, so a record for the quiet partition may be in no log while slow writes before it go on.
  */
-final class FollowerWatch {
+public final class FollowerWatch {
     private static final long INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
     private static final long MEMORY_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -30,15 +30,24 @@ final class FollowerWatch {
     private long stalls;
     private long stalledNanos;
     private String lastStall = "";
+    private long lastWaitMillis;
 
-    FollowerWatch(Loop loop, Log log, String topic) {
+    /** How long the last sample took that found no wait. */
+    private long usualNanos;
+
+    private boolean isSampling;
+
+    /** When the open sample was first asked about. It counts from there, so that a pause of this worker is no wait. */
+    private long awaitedFromNanos;
+
+    public FollowerWatch(Loop loop, Log log, String topic) {
         this.loop = loop;
         this.log = log;
         this.topic = topic;
     }
 
     /** It goes on until the next read is overdue. */
-    void keepUp(int partitions, long patienceNanos) {
+    public void keepUp(int partitions, long patienceNanos) {
         this.partitions = partitions;
         wantedUntilNanos = loop.nanos() + patienceNanos;
         if (!running) {
@@ -61,6 +70,13 @@ final class FollowerWatch {
         return lastStall;
     }
 
+    /** Whether writes wait for longer than this just now. A sample ends only with the wait, when the records are there already, so an open one counts. */
+    public boolean findsWaitOver(long millis) {
+        awaitedFromNanos = Math.min(awaitedFromNanos, loop.nanos());
+        long openNanos = isSampling ? loop.nanos() - awaitedFromNanos - usualNanos : 0;
+        return running && Math.max(lastWaitMillis, Duration.ofNanos(openNanos).toMillis()) > millis;
+    }
+
     /** For how long the shorter waits of late may have held a record back. */
     long delayMillis() {
         forgetOldWaits();
@@ -70,15 +86,23 @@ final class FollowerWatch {
     private void sample() {
         if (loop.nanos() > wantedUntilNanos) {
             running = false;
+            lastWaitMillis = 0;
             return;
         }
+        long askedNanos = loop.nanos();
+        isSampling = true;
+        awaitedFromNanos = Long.MAX_VALUE;
         log.timeFollowers(topic, partitions, result -> {
+            isSampling = false;
             switch (result) {
                 case Result.Ok<Long>(Long millis) -> {
                     forgetOldWaits();
                     waits.add(new Wait(loop.nanos(), millis));
+                    lastWaitMillis = millis;
+                    usualNanos = millis == 0 ? loop.nanos() - askedNanos : usualNanos;
                 }
                 case Result.Failed<Long> failed -> {
+                    lastWaitMillis = Long.MAX_VALUE;
                     stalls++;
                     stalledNanos = loop.nanos();
                     lastStall = failed.detail();

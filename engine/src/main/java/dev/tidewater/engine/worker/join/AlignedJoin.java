@@ -334,7 +334,11 @@ public final class AlignedJoin<K, V> {
     private void sweep(@Nullable JoinInput input, JoinTimer timer) {
         Summary summary = summary();
         long sentAfterMillis = input == null ? Long.MAX_VALUE : nextEventAfterMillis(input, summary);
-        Predicate<EarlierRow> isNeeded = row -> input != null && input.rule().keptUntilMillis(row) >= sentAfterMillis;
+        Predicate<EarlierRow> isNeeded = row -> input != null
+                && input.rule().keptUntilMillis(row)
+                        >= (row.stamper() == Stamper.OTHER
+                                ? sentAfterMillis
+                                : input.allowingForOutages(sentAfterMillis));
         List<Map.Entry<Long, EarlierRow>> deleted = new ArrayList<>();
         Optional<EarlierRow> left = RowHistory.of(context).sweep(isNeeded, deleted::add);
         if (input != null && !deleted.isEmpty()) {

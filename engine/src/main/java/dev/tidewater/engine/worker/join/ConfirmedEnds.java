@@ -15,11 +15,15 @@ import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.input.FollowerWatch;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.ticks.InputOrder;
 import dev.tidewater.engine.worker.ticks.Reading;
 import dev.tidewater.engine.worker.ticks.RecordWindows;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -45,6 +49,12 @@ public final class ConfirmedEnds implements InputProgress {
 
     /** When a round first found the last question open. It counts from there, so that a pause of this worker is no outage of Kafka. */
     private long awaitedFromMillis = Long.MAX_VALUE;
+
+    /** By partition, the last end that was confirmed. */
+    private final Map<Integer, Long> lastEnds = new HashMap<>();
+
+    /** Whether one of them has been confirmed twice since the last round. */
+    private boolean standsStill;
 
     private int openQuestions;
     private boolean isOwed;
@@ -106,12 +116,24 @@ public final class ConfirmedEnds implements InputProgress {
                 if (answer instanceof Result.Ok<Position>(Position end)
                         && !each.input().hasLostItsTail(position, end.offset())) {
                     each.ends.add(end.offset(), askedMillis);
+                    standsStill |= Objects.equals(lastEnds.put(partition, end.offset()), end.offset());
                     windows.onConfirmed(partition, end, asked);
                     onAnswer.run();
                 } else {
                     outages.onTrouble(timeOfDay.nowMillis());
                 }
             });
+        }
+    }
+
+    /** A leader confirms its end even while its followers keep all senders waiting. That end then stands still, as a quiet partition's does. */
+    public void heed(FollowerWatch followers, int partitions, long roundNanos) {
+        if (standsStill) {
+            followers.keepUp(partitions, 2 * roundNanos);
+            standsStill = false;
+        }
+        if (followers.findsWaitOver(STALL_MILLIS)) {
+            outages.onTrouble(timeOfDay.nowMillis());
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.join;
 
+import dev.tidewater.engine.port.InputLog;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
@@ -7,10 +8,18 @@ import dev.tidewater.engine.time.WatermarkRule;
 
 /** Tells which of one range's records were held up because Kafka could not take them. All times are times of day. */
 final class InputOutages {
-    /** A producer finds the new leader, and sends what it has kept, within this long. */
+    /** A producer sends what it has kept within this long. */
     private static final long RECOVERY_MILLIS = 10_000;
 
+    /** After an election it may first wait for the old leader, until its request times out. */
+    static final long RECONNECT_MILLIS = InputLog.KAFKA_RECONNECT_TIME.toMillis();
+
     private long recoveredMillis = Long.MIN_VALUE;
+
+    /** When the last outage was first and last seen. A producer that has outlasted it has kept its records for that much longer. */
+    private long troubleFromMillis;
+
+    private long troubleUntilMillis;
     private int leaderEpoch;
 
     /** When it last read a record promptly, away from any outage, whose timestamp was sound, and one whose timestamp was early. */
@@ -24,13 +33,15 @@ final class InputOutages {
     }
 
     void onTrouble(long nowMillis) {
-        recoveredMillis = nowMillis + RECOVERY_MILLIS;
+        troubleFromMillis = nowMillis > troubleUntilMillis + RECOVERY_MILLIS ? nowMillis : troubleFromMillis;
+        troubleUntilMillis = nowMillis;
+        recoveredMillis = Math.max(recoveredMillis, nowMillis + RECOVERY_MILLIS);
     }
 
     /** @param arrivedMillis when Kafka had the record that is of this epoch */
     void onLeaderEpoch(int epoch, long arrivedMillis) {
         if (epoch > leaderEpoch && leaderEpoch != Records.NO_EPOCH) {
-            recoveredMillis = Math.max(recoveredMillis, arrivedMillis + RECOVERY_MILLIS);
+            recoveredMillis = Math.max(recoveredMillis, arrivedMillis + RECONNECT_MILLIS);
         }
         leaderEpoch = Math.max(leaderEpoch, epoch);
     }
@@ -43,8 +54,9 @@ final class InputOutages {
     Stamper stamperOf(SourceTime record, long troubleMillis) {
         long untilMillis = Math.max(recoveredMillis, troubleMillis + RECOVERY_MILLIS);
         long stamp = record.stampMillis();
+        long outageMillis = Math.max(0, troubleUntilMillis - Math.max(troubleFromMillis, stamp));
         boolean fitsAnOutage = stamp <= Math.min(untilMillis, record.readMillis() + SourceTime.SENDING_MILLIS)
-                && stamp + SourceTime.LONGEST_DELIVERY.toMillis() >= record.sentAfterMillis();
+                && stamp + SourceTime.LONGEST_DELIVERY.toMillis() + outageMillis >= record.sentAfterMillis();
         if (fitsAnOutage) {
             return earlyMillis > soundMillis + RECOVERY_MILLIS ? Stamper.SENDER : Stamper.HELD_UP;
         }

@@ -64,6 +64,10 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     /** No event that it holds, or has inherited, waits for a later time. */
     private long lastDueMillis;
 
+    /** Where the stream's progress last stood still for long, and when its senders were surely back. A new owner has missed all before its first mark. */
+    private long stalledAtMillis = WatermarkRule.NONE;
+
+    private long recoveredMillis = WatermarkRule.NONE;
     private boolean hadTurn;
 
     /** When, by both clocks, it was last seen to hold no event that had waited long. */
@@ -98,7 +102,12 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
 
     @Override
     public void onProgress(long offset, List<RangeWatermark> progress) {
+        long streamBefore = stream.readMillis();
         stream.onProgress(offset, progress);
+        if (stream.readMillis() > streamBefore + InputOutages.RECONNECT_MILLIS) {
+            stalledAtMillis = streamBefore < recoveredMillis ? stalledAtMillis : streamBefore;
+            recoveredMillis = stream.readMillis() + InputOutages.RECONNECT_MILLIS;
+        }
         long before = table.readMillis();
         table.onProgress(offset, progress);
         if (table.readMillis() > before) {
@@ -231,6 +240,11 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     /** Every event that is still to arrive was sent after this time. */
     long streamMillis() {
         return stream.deliveredMillis();
+    }
+
+    /** Takes a progress of the stream back to before an outage, as long as senders may still deliver what they have kept through that. */
+    long allowingForOutages(long progressMillis) {
+        return progressMillis < recoveredMillis ? Math.min(progressMillis, stalledAtMillis) : progressMillis;
     }
 
     long nowMillis() {

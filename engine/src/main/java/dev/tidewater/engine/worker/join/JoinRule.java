@@ -82,7 +82,7 @@ final class JoinRule {
 
     /** It spares most events a look at {@link JoinState#FORGOTTEN}. */
     boolean mayHaveOutlivedItsRow(SourceTime event) {
-        return event.stamper() == Stamper.SENDER
+        return (event.stamper() == Stamper.SENDER || event.stamper() == Stamper.HELD_UP)
                 && event.hasStamp()
                 && !goesBy(JoinOrder.ARRIVAL)
                 && !mayBeBackfill(event)

@@ -53,6 +53,9 @@ public final class Joins {
     /** For each join's stage, the time of day at which that load began. */
     private final long[] loadStartMillis;
 
+    /** See {@link #isStreamOfAJoin}. */
+    private final BitSet streams = new BitSet();
+
     private final BitSet takesTurns = new BitSet();
     private JobTopology topology;
     private @Nullable InputProgress running;
@@ -70,6 +73,13 @@ public final class Joins {
                 new StagesOnTheWay(job, stage -> !stage.broadcastTables().isEmpty());
         this.loadMillis = new long[stages.size()];
         this.loadStartMillis = new long[stages.size()];
+        stages.stream()
+                .<TableLookup<?, ?>>flatMap(stage -> Optional.ofNullable(stage.tableLookup()).stream())
+                .map(TableLookup::sides)
+                .filter(sides -> !sides.sharesKeyOrder())
+                .forEach(sides -> IntStream.range(0, stages.size())
+                        .filter(number -> leadsTo(sides.stream(), stages.get(number)))
+                        .forEach(streams::set));
         Arrays.fill(loadMillis, WatermarkRule.NONE);
         update(topology);
     }
@@ -228,7 +238,12 @@ public final class Joins {
         return involved.include(stage);
     }
 
-    /** Whether it does now, or will once the job's feature level has been raised. */
+    /** Whether a join may ask about the timestamps of a stage's records. */
+    public boolean isStreamOfAJoin(int stage) {
+        return streams.get(stage);
+    }
+
+    /** Whether it is involved now, or will be once the job's feature level has been raised. */
     public boolean mayInvolve(int stage) {
         return everInvolved.include(stage);
     }

@@ -100,7 +100,8 @@ final class RowChoice {
         return hasTwoOrders(change.getValue())
                 ? isStampedFirst(change)
                         || isLoadedFor(change.getValue())
-                        || rule.keptUntilMillis(change.getValue()) < streamMillis
+                        || (event.stamper() != Stamper.HELD_UP
+                                && rule.keptUntilMillis(change.getValue()) < streamMillis)
                 : seesUndisputed(change);
     }
 
