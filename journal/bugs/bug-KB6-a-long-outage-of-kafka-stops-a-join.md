@@ -1,6 +1,6 @@
 # KB6. An outage of Kafka of over three minutes stops a `join`
 
-**Open.** It asks for `order-join`, although every clock is right.
+**Fixed.** It asks for `order-join`, although every clock is right.
 
 ## How it showed
 It was found in an outside test of 47b3386f1, on real processes. Kafka was down for 200 s, and the senders kept their records for five minutes, as librdkafka does. Up to 2,300 of 2,343 events then waited for an operator. An outage of 100 s did no harm.
@@ -8,8 +8,10 @@ It was found in an outside test of 47b3386f1, on real processes. Kafka was down 
 ## Cause
 `InputOutages.stamperOf` excuses only a record that was held for under three minutes, however long an outage it saw. To excuse more is not enough by itself: the rows that such an event needs are swept after those three minutes.
 
-## Test
-`NeedlessQuestionsTest.alsoAfterOneOfMoreThanThreeMinutes` is expected to fail. It passes with an outage of 100 s.
+## Fix
+An outage that the range has seen no longer counts towards the three minutes. The join keeps its rows meanwhile: when the stream's progress leaps by over 135 s, or a range is new, sweeps go by the earlier progress for 45 s more. If a row is gone nevertheless, an excused event now asks like any other, where it took a later row.
 
-## A way around it
-Keep the senders' `delivery.timeout.ms` under three minutes, or use `joinAsOf`.
+**A wrong step.** At first any leap of over 45 s counted, but an idle job's marks are a minute apart. The test that this failed showed an older hole. A change whose three minutes were over counted for every event, even while its old row was still there, so an event could get a later row just before the sweep. That now holds only for a change that is stamped ahead of its arrival.
+
+## Test
+`NeedlessQuestionsTest.alsoAfterOneOfMoreThanThreeMinutes`, and the two tests after it, with two planted bugs.

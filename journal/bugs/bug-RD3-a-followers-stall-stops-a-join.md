@@ -1,6 +1,6 @@
 # RD3. A follower's stall of 2 s stops a `join`
 
-**Open.** It asks for `order-join`, although every clock is right.
+**Fixed** for a job whose worker runs. It asks for `order-join`, although every clock is right.
 
 ## How it showed
 It was found in an outside test of 47b3386f1, on real processes. The followers of the stream's leader fetched nothing for 2 or 3 s. 362 of 663 events then waited for an operator.
@@ -8,8 +8,12 @@ It was found in an outside test of 47b3386f1, on real processes. The followers o
 ## Cause
 The leader still confirms its end, so `ConfirmedEnds.ask` and `Ticker.write` see no trouble. The held records then appear with early timestamps, and `InputOutages` blames their sender's clock.
 
-## Test
-`NeedlessQuestionsTest.alsoAfterOneOfTwoSeconds` is expected to fail. It passes with a stall of 0.1 s.
+## Fix
+While the end of a join's stream stands still, its worker has `FollowerWatch` time the topic's writes, as idleness does. A wait of over 0.2 s is trouble, like an unanswered question. A sample ends only with the wait, when the held records are there already, so one that stays open counts too.
 
-## A way around it
-Answer `order-join --by stamps` if the senders' clocks are sound. The answer can be given beforehand.
+**The cost.** For a topic with a quiet partition, each of its workers makes up to five such surveys a second.
+
+**What stays.** Controllers do not time followers. If the stall falls into a worker's absence, the join still asks.
+
+## Test
+`NeedlessQuestionsTest.alsoAfterOneOfTwoSeconds`.

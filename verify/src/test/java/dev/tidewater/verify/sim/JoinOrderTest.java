@@ -116,7 +116,7 @@ class JoinOrderTest extends StagedJoin {
         holdUpAnEventAcross(2, 1_000);
         assertHealthyWith(1L);
 
-        pass(30);
+        pass(45);
         holdUpAnEventAcross(3, 1_000);
 
         assertThat(problems().toString()).contains("order-join");

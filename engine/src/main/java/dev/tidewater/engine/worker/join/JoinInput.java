@@ -38,6 +38,10 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     /** An ordinary failover of the table's worker takes less. */
     private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /** Rows outlast a stall of the stream that is no longer than this, and its senders' return. */
+    private static final long COVERED_STALL_MILLIS =
+            SourceTime.LONGEST_DELIVERY.toMillis() - InputOutages.RECONNECT_MILLIS;
+
     private static final int HASH_BUCKETS = 2048;
 
     private final InputQueue input;
@@ -104,7 +108,7 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     public void onProgress(long offset, List<RangeWatermark> progress) {
         long streamBefore = stream.readMillis();
         stream.onProgress(offset, progress);
-        if (stream.readMillis() > streamBefore + InputOutages.RECONNECT_MILLIS) {
+        if (stream.readMillis() > streamBefore + COVERED_STALL_MILLIS) {
             stalledAtMillis = streamBefore < recoveredMillis ? stalledAtMillis : streamBefore;
             recoveredMillis = stream.readMillis() + InputOutages.RECONNECT_MILLIS;
         }

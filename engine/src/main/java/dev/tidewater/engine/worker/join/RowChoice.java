@@ -98,11 +98,15 @@ final class RowChoice {
 
     private boolean seesByStamps(Map.Entry<Long, EarlierRow> change) {
         return hasTwoOrders(change.getValue())
-                ? isStampedFirst(change)
-                        || isLoadedFor(change.getValue())
-                        || (event.stamper() != Stamper.HELD_UP
-                                && rule.keptUntilMillis(change.getValue()) < streamMillis)
+                ? isStampedFirst(change) || isLoadedFor(change.getValue()) || isOldAndStampedAhead(change)
                 : seesUndisputed(change);
+    }
+
+    /** A timestamp from the future hides its change only for as long as rows are sure to be kept. */
+    private boolean isOldAndStampedAhead(Map.Entry<Long, EarlierRow> change) {
+        EarlierRow row = change.getValue();
+        return rule.keptUntilMillis(row) < streamMillis
+                && EarlierRow.stampOf(change) > rule.timeOfDayAt(row.replacedMillis()) + SourceTime.SENDING_MILLIS;
     }
 
     private boolean seesByArrival(Map.Entry<Long, EarlierRow> change) {
