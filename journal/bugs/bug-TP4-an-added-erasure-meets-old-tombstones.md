@@ -1,6 +1,6 @@
 # TP4. An erasure that is added to a running operator trips over its table's old tombstones
 
-**Open.** After an `upgrade` the range blocks. After an import, a key that was deleted and created again long ago **loses its state**.
+**Fixed** at feature level 4. After an `upgrade` the range blocks. After an import, a key that was deleted and created again long ago **loses its state**.
 
 ## How it showed
 It was found in an outside test of 6e393418f, on real processes, as TP4 and TP6. A count behind a `keyBy` gained `erasedBy(customers)`, and that table had one tombstone from before the job's watermark.
@@ -11,11 +11,14 @@ It was found in an outside test of 6e393418f, on real processes, as TP4 and TP6.
 ## Cause
 The table's whole history lies behind the watermark of the stage that it now feeds. In a change of the graph, `InputSurvey` gives the new input `loadsVersions`, so its changes keep their own times, and `Route.requireOnTime` refuses them. In an import they are late, so each tombstone counts just after the watermark, and the row that followed does not undo it.
 
-## What a cure needs
-Turning the first path into the second would turn a stop into a loss. Such a first load should erase just the keys whose last change is a tombstone. For that, the table must also send its other changes while it loads, and `Erasable` must let them cancel a waiting erasure until the load has ended. An ordinary late tombstone must not be cancelled so, which takes a flag in its mark, at feature level 4.
+## Fix
+In a job with an erasure, a change that its table had before the job began to read it has the mark `HISTORY`. Such changes all travel to the erasure, and not only the tombstones. Those that the operator's watermark has passed count just after it, and each replaces the one before. So a key is erased only if it stood deleted at that watermark. An ordinary late tombstone has no such mark, and nothing cancels it.
+
+Making the history late in an upgrade too, and no more, would have turned the stop into the import's loss.
+
+**What stays.** A key that was deleted and created again keeps what it had from before its deletion, since its state cannot be taken apart. An import has no load, so there an old change counts later if it lies behind one from after the watermark.
+
+**The cost.** A new job sends one small record to the erasure for each row that it loads.
 
 ## Test
-`AddedErasureTest.alsoIfSheWasDeletedAndSignedUpAgainBeforeHerFirstUse` is expected to fail. It takes the first path, and would also fail on the second's loss.
-
-## A way around it
-Give the table a new topic with its present rows only.
+`AddedErasureTest`, with a planted bug, takes the path of the upgrade.

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 
 /**
  * Stands around an operator, and deletes all its state and timers for a key. The records are on the left, and the orders to erase on the
- * right, where false is any other change of a key that a growth has moved. It is behind a {@link TimeOrder}, so an erasure comes between the same two records however far behind either side is.
+ * right, where false is any other change of the table's history, or of a key that a growth has moved. It is behind a {@link TimeOrder}, so an erasure comes between the same two records however far behind either side is.
  *
  * <p>A late record's place is just after the watermark that it met at its source, as its {@link SourceMark} tells. This stage's own watermark
  * is no guide, since it is lower in a backlog. The record is dropped if an erasure lies between its time and that place.
@@ -125,11 +125,30 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
 
     @Override
     public long timeOf(Either<V, Boolean> either, Context context) {
-        return LateChanges.timeOf(either, context);
+        return isOldHistory(either, context)
+                ? context.timers().watermarkMillis() + 1
+                : LateChanges.timeOf(either, context);
+    }
+
+    /**
+     * Whether it is a change from before the erasure was added, and the operator is past its time. All those count just after the watermark,
+     * which waits for them, and only a key's last says whether it stands deleted.
+     */
+    private static boolean isOldHistory(Either<?, Boolean> either, Context context) {
+        return either instanceof Either.Right
+                && SourceMark.of(context).filter(SourceMark::isHistory).isPresent()
+                && context.timers().isLate(context.timestampMillis() - 1);
     }
 
     @Override
     public void hold(K key, Either<V, Boolean> either, TimeOrder<K, Either<V, Boolean>> order, Context context) {
+        if (isOldHistory(either, context)) {
+            order.dropAt(timeOf(either, context), held -> held instanceof Either.Right, context);
+            if (either.equals(new Either.Right<V, Boolean>(true))) {
+                order.hold(either, timeOf(either, context), context);
+            }
+            return;
+        }
         if (either instanceof Either.Right<V, Boolean> change) {
             LateChanges.Placer<Either<V, Boolean>> placer =
                     (erasure, millis, vacated) -> order.hold(erasure, millis, context);

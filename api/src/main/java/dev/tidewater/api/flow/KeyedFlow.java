@@ -426,7 +426,7 @@ public final class KeyedFlow<K, V> {
         return changes.route
                 .filter((change, context) -> change.isEmpty()
                         || SourceMark.of(context)
-                                .filter(mark -> mark.generation() > 0)
+                                .filter(mark -> mark.generation() > 0 || mark.isHistory())
                                 .isPresent())
                 .map(Optional::isEmpty, Codecs.BOOLEAN);
     }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -181,6 +182,13 @@ final class TimeOrder<K, V> implements Operator<K, V> {
         Optional<V> value = Optional.ofNullable(context.state(waiting).get(position));
         drop(position, context);
         return value;
+    }
+
+    /** The instant must be after the watermark. */
+    void dropAt(long millis, Predicate<V> isDropped, Context context) {
+        context.state(waiting).entries(Position.firstOf(millis), Position.firstOf(millis + 1)).stream()
+                .filter(entry -> isDropped.test(entry.getValue()))
+                .forEach(entry -> drop(entry.getKey(), context));
     }
 
     void drop(Position position, Context context) {

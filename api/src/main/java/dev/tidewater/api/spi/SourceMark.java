@@ -17,6 +17,10 @@ import java.util.regex.Pattern;
  */
 public record SourceMark(int generation, long offset, long metMillis, int origin, long partition) {
     public static final long ON_TIME = Long.MIN_VALUE;
+
+    /** In place of the watermark, for a change that its table had before the job began to read it. Only a job with an erasure has such marks. */
+    public static final long HISTORY = ON_TIME + 1;
+
     public static final long UNKNOWN_PARTITION = -1;
 
     /** Without a partition. */
@@ -46,6 +50,12 @@ public record SourceMark(int generation, long offset, long metMillis, int origin
         return job.stages().stream()
                 .flatMap(stage -> stage.states().stream())
                 .anyMatch(state -> OF_OPERATORS.matcher(state.name()).matches());
+    }
+
+    public static boolean hasErasures(Job job) {
+        return job.stages().stream()
+                .flatMap(stage -> stage.states().stream())
+                .anyMatch(state -> state.name().endsWith("." + ERASED_AT));
     }
 
     /** For a late result of a window. Those of one turn keep the order of their arrival. */
@@ -102,6 +112,10 @@ public record SourceMark(int generation, long offset, long metMillis, int origin
     }
 
     public boolean isLate() {
-        return metMillis != ON_TIME;
+        return metMillis != ON_TIME && !isHistory();
+    }
+
+    public boolean isHistory() {
+        return metMillis == HISTORY;
     }
 }

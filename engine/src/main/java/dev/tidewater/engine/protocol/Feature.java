@@ -60,6 +60,9 @@ public enum Feature {
     /** The join of a topic with itself holds records until it knows the order of their spellings. An older build would never release them. */
     MERGED_SPELLINGS(4),
 
+    /** A mark says that a change is of a table's history, for an erasure that has just been added. An older build would take it for a late one. */
+    ERASED_HISTORY(4),
+
     /**
      * Controllers log the ends of the inputs, and a range that is behind takes its records' windows from them. A record on the way to a join
      * then says when it arrived as well as when it was read, which an older build would misread.

@@ -10,7 +10,6 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.time.Duration;
@@ -37,10 +36,16 @@ class AddedErasureTest {
         pass(1);
         staged.send("customers", "ann", "signed up again");
 
-        List<String> counts = countsOfAnnAroundTheChange();
+        assertThat(countsOfAnnAroundTheChange()).containsExactly("1", "2");
+    }
 
-        KnownBug.expectFailure(
-                "TP4", "her counts", () -> assertThat(counts).as("her counts").containsExactly("1", "2"));
+    @Test
+    void butItBeginsAnewIfSheStandsDeleted() {
+        staged.send("customers", "ann", "signed up");
+        pass(1);
+        staged.send("customers", "ann", null);
+
+        assertThat(countsOfAnnAroundTheChange()).containsExactly("1", "1");
     }
 
     private List<String> countsOfAnnAroundTheChange() {

@@ -45,6 +45,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new job loads a table with a past. A row is a number, and each use gives its key's row, or 0 if there is none. */
 class GrownTableTest {
@@ -247,15 +249,19 @@ class GrownTableTest {
             assertRowsAreRight();
         }
 
-        @Test
-        void keepsNoDeletedRowIfABetterCleanedReplicaTakesOverDuringItsLoad() {
-            cluster.pinFeatureLevel(1);
+        @ParameterizedTest
+        @ValueSource(booleans = {true, false})
+        void keepsNoDeletedRowIfABetterCleanedReplicaTakesOverDuringItsLoad(boolean isPlannedAtLevelZero) {
             grow(1);
             write(_ -> true, 1L);
             Entry filler =
                     new Entry(Codecs.STRING.encode("filler"), Codecs.STRING.encode("1".repeat(100_000)), List.of());
             IntStream.range(0, 200).forEach(_ -> only(ROWS).produce(List.of(filler), millis, 0));
             write(key -> key % 2 == 0, null);
+            if (isPlannedAtLevelZero) {
+                createAtLevelZero(() -> {});
+            }
+            cluster.pinFeatureLevel(1);
             beforeEachReadOfRows(offset -> {
                 if (offset > 0 && only(joinsTopic()).extent().end() >= KEYS / 2 && !hasElected) {
                     electCleanedReplica(only(ROWS));

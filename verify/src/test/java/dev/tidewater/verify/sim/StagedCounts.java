@@ -13,6 +13,7 @@ import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Request;
@@ -21,6 +22,7 @@ import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.wire.FeatureLevels;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -101,6 +103,27 @@ abstract class StagedCounts {
         cluster.ensureWorkers(1);
         operator.watch();
         rescaleToOne();
+    }
+
+    /** Controllers of a build that knows only level 0 create the job, which processes nothing. They then make way for this build. */
+    void createAtLevelZero(Runnable meanwhile) {
+        Trace.silence();
+        cluster.installTidewater(_ -> new FeatureLevels(0, 0));
+        cluster.controllers().forEach(cluster::boot);
+        pass(15);
+        List<Result<JobStatus>> status = new ArrayList<>();
+        operator.client().status(status::add);
+        pass(1);
+        assertThat(((Result.Ok<JobStatus>) status.getFirst())
+                        .value()
+                        .features()
+                        .orElseThrow()
+                        .level())
+                .isZero();
+        meanwhile.run();
+        cluster.controllers().forEach(Machine::kill);
+        pass(1);
+        cluster.installTidewater(_ -> FeatureLevels.OF_THIS_BUILD);
     }
 
     /** Starts the job, and has it publish the counts 1 and 2. */

@@ -210,7 +210,10 @@ public final class JobCall<K, V>
                 () -> features.has(Feature.LATE_TURNS),
                 joins.needOfOrigins(stage),
                 joins.needOfRowOrder(stage),
-                () -> joins.nameInMarks(partition));
+                () -> joins.nameInMarks(partition),
+                offset -> versionLoads != null
+                        && offset < versionLoads.historyEndOf(partition)
+                        && features.has(Feature.ERASED_HISTORY));
         this.layout = layout;
         this.clock = clock;
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);

@@ -13,6 +13,7 @@ import dev.tidewater.engine.time.Watermark;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ final class SourceMarker {
     private final BooleanSupplier needsRowOrder;
     private final LongSupplier partition;
 
+    /** Null unless the stage may read the table of an erasure. */
+    private final @Nullable LongPredicate isHistory;
+
     /** Null unless the stage marks the events of a stream. */
     private final @Nullable EventTime<?> time;
 
@@ -36,7 +40,9 @@ final class SourceMarker {
             BooleanSupplier mayMarkChanges,
             BooleanSupplier needsOrigins,
             BooleanSupplier needsRowOrder,
-            LongSupplier partition) {
+            LongSupplier partition,
+            LongPredicate isHistory) {
+        this.isHistory = stage.readsVersions() && SourceMark.hasErasures(job) ? isHistory : null;
         this.partition = partition;
         this.needsRowOrder = needsRowOrder;
         EventTime<?> own = stage.eventTime();
@@ -77,6 +83,12 @@ final class SourceMarker {
         boolean countsLater = stage.readsVersions()
                 && lateMillis.isPresent()
                 && place.watermark().hasReached(lateMillis.getAsLong());
+        // Without a growth, a late change's timestamp says all that its watermark would.
+        if (isHistory != null
+                && isHistory.test(records.offsets()[index])
+                && (!countsLater || place.generation() == 0)) {
+            return markAt(place, SourceMark.HISTORY, records, index);
+        }
         return markAt(place, countsLater ? place.watermark().millis() : SourceMark.ON_TIME, records, index);
     }
 

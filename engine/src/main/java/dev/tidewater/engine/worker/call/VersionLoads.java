@@ -32,10 +32,16 @@ public final class VersionLoads {
      * @param partition as the job numbers them
      */
     public long endOf(int partition) {
-        InputState input = layout.inputs().get(layout.stageOf(partition)).state();
-        return input.loadsVersions()
-                ? ends.computeIfAbsent(
-                        partition, id -> input.backlogEndOf(layout.locate(id).index()))
-                : NONE;
+        return stateOf(partition).loadsVersions() ? historyEndOf(partition) : NONE;
+    }
+
+    /** Where the partition ended when the job began to read it. A job from a savepoint has such an end too, but no load. */
+    long historyEndOf(int partition) {
+        return ends.computeIfAbsent(
+                partition, id -> stateOf(id).backlogEndOf(layout.locate(id).index()));
+    }
+
+    private InputState stateOf(int partition) {
+        return layout.inputs().get(layout.stageOf(partition)).state();
     }
 }
