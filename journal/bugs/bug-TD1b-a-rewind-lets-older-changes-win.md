@@ -1,4 +1,4 @@
-# TD1. After a reset for a lost tail, a re-keyed table went back to older rows
+# TD1b. After a reset for a lost tail, a re-keyed table went back to older rows
 
 **Fixed.** Found in an outside test of d566e0a1f, as a hole in the fix of [FR2](bug-FR2-a-note-outlives-its-reading.md). No release orders such a table.
 
