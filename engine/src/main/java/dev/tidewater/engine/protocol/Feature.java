@@ -120,6 +120,12 @@ public enum Feature {
      */
     KEY_LAYOUTS(3),
 
+    /** A source that has had no state is re-keyed by the change of the graph that gives it some. An older build would not pass its ranges to the front. */
+    REKEYED_SOURCES(4),
+
+    /** Commits say how far a re-keyed stage has come in its senders' topic. An older build would keep those offsets, and not advance them. */
+    SENT_OFFSETS(4),
+
     /** A job that begins empty writes its keys in their canonical form. An older build would find no state under a tree that it left unsorted. */
     CANONICAL_KEYS(3),
 
