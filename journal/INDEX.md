@@ -810,8 +810,8 @@
 - [TC4. A join did not wait for its table if the stream first passed a function or a window](bugs/bug-TC4-join-behind-a-function-does-not-wait.md)
 - [TC5. Before the first watermark, state that a processing-time timer wrote expired at once](bugs/bug-TC5-state-expires-before-the-first-watermark.md)
 - [TC6. An upsert topic ended on a key's old value if the key left the cache in mid-commit](bugs/bug-TC6-an-upsert-goes-back-after-an-eviction.md)
-- [TD1. After a reset for a lost tail, a re-keyed table went back to older rows](bugs/bug-TD1-a-rewind-lets-older-changes-win.md)
 - [TD1. `replace-journal --go-back` waited for ever for a savepoint whose worker had died](bugs/bug-TD1-savepoint-with-no-copier.md)
+- [TD1b. After a reset for a lost tail, a re-keyed table went back to older rows](bugs/bug-TD1b-a-rewind-lets-older-changes-win.md)
 - [TD2. A new leader's autoscaler shrank a blocked job to the workers that were alive](bugs/bug-TD2-a-new-leader-shrinks-a-blocked-job.md)
 - [TD3. A job that ends at a time lost the rows of a compacted table that was made with `asTable()`](bugs/bug-TD3-an-end-at-a-time-hides-a-streams-rows.md)
 - [TD4. With `--until latest`, a `joinAsOf` of a quiet table gave no results](bugs/bug-TD4-an-idle-table-holds-events-at-the-end.md)
