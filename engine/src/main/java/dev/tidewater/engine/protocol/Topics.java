@@ -58,8 +58,9 @@ public record Topics(String prefix, String job) {
     public static boolean hasTicks(Job definition) {
         return !definition.broadcastTables().isEmpty()
                 || definition.stages().stream()
-                        .anyMatch(
-                                stage -> stage.tableLookup() != null || (stage.hasJobsTimers() && !stage.isInternal()));
+                        .anyMatch(stage -> stage.tableLookup() != null
+                                || !stage.ordersRowsFrom().isEmpty()
+                                || (stage.hasJobsTimers() && !stage.isInternal()));
     }
 
     /** What to say if something keeps the job from writing or reading its ticks. */
