@@ -781,7 +781,9 @@
 - [TA10. A JSON tree as a key had one state for each order of its fields](bugs/bug-TA10-json-trees-as-keys.md)
 - [TA1b. After `--give-up`, a partition could stay without a leader for good](bugs/bug-TA1b-a-partition-stays-leaderless-after-giving-up.md)
 - [TA2. The new rules for JSON inputs refused sound records](bugs/bug-TA2-sound-json-inputs-refused.md)
+- [TA2b. One worker's wrong clock let later stages' timers pass saved events](bugs/bug-TA2b-a-fast-senders-marks-run-ahead.md)
 - [TA3. Four losses passed `JsonCodec`'s comparison](bugs/bug-TA3-json-losses-that-passed.md)
+- [TA3b. A change of leader in a failover made the borrowed spares exit](bugs/bug-TA3b-a-new-leader-releases-borrowed-spares.md)
 - [TA4. Three losses passed `AvroCodec`'s check](bugs/bug-TA4-avro-losses-that-passed.md)
 - [TA5. A job that came from an earlier build never had its clock noted](bugs/bug-TA5-clock-that-was-never-noted.md)
 - [TA6. The import that re-keys a stage dropped its watermarks](bugs/bug-TA6-rekeying-drops-watermarks.md)
@@ -818,6 +820,7 @@
 - [TD5. A record that had just been reported as alone was paired after an upgrade](bugs/bug-TD5-a-reported-record-is-paired-after-an-upgrade.md)
 - [TD6. A job ended as a success although it had reported lost results](bugs/bug-TD6-an-end-hides-lost-results.md)
 - [TD7. After an upgrade that allows more lateness, `deduplicate` lets repeats through](bugs/bug-TD7-more-lateness-lets-repeats-through.md)
+- [TD8. If its input loses unread records, a job with `--until` waits in silence or reads later ones](bugs/bug-TD8-an-input-is-cut-short-of-its-end.md)
 - [TE1. Compaction during the first load of an `asTable()` gave a wrong join](bugs/bug-TE1-as-table-in-a-backlog.md)
 - [TE2. A late row was mapped once for each join](bugs/bug-TE2-late-row-mapped-twice.md)
 - [TE4. A join replaced the author's own `onLate`](bugs/bug-TE4-on-late-replaced.md)

@@ -9,6 +9,7 @@ import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.starts.EndOrder;
 import dev.tidewater.engine.controller.starts.InputStarts;
@@ -26,7 +27,6 @@ import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.World;
-import dev.tidewater.engine.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -191,11 +191,14 @@ class EndedTablesTest {
 
     @Test
     void aJobWhoseInputIsCutShortOfItsEndReadsNoLaterRecord() {
-        job = Job.reading(USES, Codecs.STRING, Codecs.STRING).writing(ROWS).process((key, use, context) -> context.emit(ROWS, key, use));
+        job = Job.reading(USES, Codecs.STRING, Codecs.STRING)
+                .writing(ROWS)
+                .process((key, use, context) -> context.emit(ROWS, key, use));
         send(USES, "bob", "kept");
         send(USES, "bob", "lost");
         create(Map.of());
-        assertThat(cluster.kafka().partitions(USES).getFirst().electUncleanly(1, (_, _) -> {})).isOne();
+        assertThat(cluster.kafka().partitions(USES).getFirst().electUncleanly(1, (_, _) -> {}))
+                .isOne();
         send(USES, "bob", "too late");
 
         run();

@@ -69,7 +69,8 @@ class SharedFailoverTest {
         @Test
         void alsoIfTheLeaderDiesMeanwhile() {
             startAndServeEveryKey();
-            onFailover = job -> cluster.machineAt(job.controller()).orElseThrow().kill();
+            onFailover =
+                    job -> cluster.machineAt(job.controller()).orElseThrow().kill();
 
             killOne();
 

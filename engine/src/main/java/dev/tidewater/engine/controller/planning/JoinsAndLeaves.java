@@ -211,7 +211,8 @@ final class JoinsAndLeaves {
                         .thenComparing(candidates::isOutdated))
                 .limit(room())
                 .toList();
-        sharedFailover.keepAsSpares(staying.stream().filter(term -> !workers.contains(term)).toList());
+        sharedFailover.keepAsSpares(
+                staying.stream().filter(term -> !workers.contains(term)).toList());
         return Optional.of(proposer.balance("a replaced worker is back", candidates.wanted(), workers));
     }
 

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.order;
 
-import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.join.SteppedTime;
 

@@ -91,9 +91,7 @@ public final class InputTime {
             }
         }
         Stages stages = taskContext.stages();
-        this.passed = clock != null && taskContext.inputClocks().sendsMarks(stage)
-                ? new PassedTime(clock)
-                : null;
+        this.passed = clock != null && taskContext.inputClocks().sendsMarks(stage) ? new PassedTime(clock) : null;
         this.areMarksSpare = !taskContext.inputClocks().sendsAwaitedMarks(stage);
         this.nextSpareNanos = loop.nanos();
     }
