@@ -9,6 +9,7 @@ import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.starts.EndOrder;
 import dev.tidewater.engine.controller.starts.InputStarts;
@@ -186,6 +187,23 @@ class EndedTablesTest {
         assertThat(status).contains("accept-loss").doesNotContain(BLOCKED, ENDED);
 
         awaitStatus(() -> client.remedy(new Remedy.AcceptLoss(), true, _ -> {}), ENDED);
+    }
+
+    @Test
+    void aJobWhoseInputIsCutShortOfItsEndReadsNoLaterRecord() {
+        job = Job.reading(USES, Codecs.STRING, Codecs.STRING)
+                .writing(ROWS)
+                .process((key, use, context) -> context.emit(ROWS, key, use));
+        send(USES, "bob", "kept");
+        send(USES, "bob", "lost");
+        create(Map.of());
+        assertThat(cluster.kafka().partitions(USES).getFirst().electUncleanly(1, (_, _) -> {}))
+                .isOne();
+        send(USES, "bob", "too late");
+
+        run();
+
+        KnownBug.expectFailure("TD8", "too late", () -> assertThat(rows).doesNotContain("too late"));
     }
 
     private static Stage.Builder<String, String> timed(String topic, Optional<Duration> idleAfter) {
