@@ -30,6 +30,9 @@ public enum Feature {
      */
     LOOKUP_CUTS(3),
 
+    /** Checkpoints and marks have their steps in a packed form. An older build would find none, and give timers earlier tables. */
+    PACKED_STEPS(4),
+
     /** The control log holds an operator's withdrawal of what a join is to go by. */
     WITHDRAWN_JOIN_ORDERS(3),
 

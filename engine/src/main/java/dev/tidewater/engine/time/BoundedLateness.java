@@ -253,6 +253,12 @@ public final class BoundedLateness implements WatermarkRule {
     }
 
     @Override
+    public Optional<Idleness> idleness() {
+        return Optional.ofNullable(end == null ? time.idleTimeout() : null)
+                .map(timeout -> new Idleness(TimeUnit.MILLISECONDS.convert(timeout), latenessMillis));
+    }
+
+    @Override
     public boolean isGoingIdle() {
         return quiet && time.idleTimeout() != null;
     }

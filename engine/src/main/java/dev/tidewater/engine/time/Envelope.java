@@ -131,6 +131,11 @@ public final class Envelope {
         return writeDensely(marks.progress(), out.writeSized(steps).writeSized(watermarks));
     }
 
+    /** How many of the bytes of some {@link TurnMarks} are those of their steps. */
+    public static int stepBytesOf(byte[] turnMarks) {
+        return new ByteReader(turnMarks, 1, turnMarks.length - 1).readVarInt();
+    }
+
     private static byte[] writeDensely(List<RangeWatermark> marks, ByteWriter out) {
         long previous = 0;
         for (RangeWatermark mark : marks) {

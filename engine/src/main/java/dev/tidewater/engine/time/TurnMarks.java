@@ -1,7 +1,9 @@
 package dev.tidewater.engine.time;
 
+import dev.tidewater.engine.storage.checkpoint.PackedSteps;
 import dev.tidewater.engine.storage.checkpoint.TurnStep;
 import dev.tidewater.engine.wire.Field;
+import dev.tidewater.engine.wire.Packed;
 import dev.tidewater.engine.wire.WireFormat;
 import java.util.List;
 
@@ -12,7 +14,9 @@ import java.util.List;
  * @param progress for each range, a time before which it will send no further turn with a new cut
  */
 public record TurnMarks(List<TurnStep> steps, List<RangeWatermark> watermarks, List<RangeWatermark> progress) {
-    public record Steps(@Field(1) List<TurnStep> steps) {
+    public record Steps(
+            @Field(1) @Packed(field = 1402, as = PackedSteps.class)
+            List<TurnStep> steps) {
         public static final WireFormat<Steps> FORMAT = new WireFormat<>(Steps.class, 1);
     }
 }

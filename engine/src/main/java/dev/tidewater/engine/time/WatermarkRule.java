@@ -54,6 +54,11 @@ public interface WatermarkRule {
         return NONE;
     }
 
+    /** Empty unless the clock moves the watermark of a partition that is quiet. */
+    default Optional<Idleness> idleness() {
+        return Optional.empty();
+    }
+
     /** Whether the partition is quiet, and the clock moves its watermark if that lasts. */
     default boolean isGoingIdle() {
         return false;

@@ -1,6 +1,8 @@
 package dev.tidewater.engine.worker;
 
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.storage.checkpoint.PackedSteps;
+import dev.tidewater.engine.storage.checkpoint.TurnStep;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.RangeWatermark;
 import dev.tidewater.engine.time.TurnMarks;
@@ -20,6 +22,9 @@ import java.util.function.Supplier;
  * there are no steps, and the progress changes as seldom as that of an idle join.
  */
 final class TurnFeed {
+    /** A round with more steps than this for all its partitions together has them on a grid. */
+    private static final int MAX_EXACT_STEPS = 4096;
+
     private record Sent(RangeTurns turns, long mark) {}
 
     private final int stage;
@@ -41,8 +46,8 @@ final class TurnFeed {
         return !progress.isEmpty() && !progress.equals(sentProgress);
     }
 
-    /** The record for one part of a round. */
-    byte[] encode(List<RangeWatermark> watermarks, boolean isFirstPart) {
+    /** The record for one part of a round to so many partitions. */
+    byte[] encode(List<RangeWatermark> watermarks, boolean isFirstPart, int partitions, boolean packs) {
         Map<Range, RangeTurns> byRange = new HashMap<>();
         senders.get().forEach(sender -> byRange.put(sender.range(), turnsOf(sender)));
         List<Sent> marks = watermarks.stream()
@@ -55,7 +60,9 @@ final class TurnFeed {
             sentProgress = progress;
             sentMarks = marks;
         }
-        return Envelope.of(new TurnMarks(steps.between(WatermarkRule.NONE, Long.MAX_VALUE), watermarks, progress));
+        List<TurnStep> exact = steps.between(WatermarkRule.NONE, Long.MAX_VALUE);
+        List<TurnStep> sent = (long) exact.size() * partitions <= MAX_EXACT_STEPS ? exact : steps.onGrid();
+        return Envelope.of(new TurnMarks(packs ? PackedSteps.of(sent) : sent, watermarks, progress));
     }
 
     /** A later watermark replaces one that was left out, but each step is needed. So the next round has this one's too. */

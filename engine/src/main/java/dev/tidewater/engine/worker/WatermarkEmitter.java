@@ -251,7 +251,7 @@ final class WatermarkEmitter {
         if ((long) record.length * feed.input.usedPartitions() <= MAX_BYTES_AT_ONCE) {
             int partitions = taskContext.draft().addToWrittenPartitions(feed.input.topic(), record);
             feed.ridden = marks;
-            feed.nextRideNanos = nanos() + pauseAfter(feed, partitions, record);
+            feed.nextRideNanos = nanos() + pauseAfter(feed, partitions, record.length);
         }
     }
 
@@ -340,7 +340,13 @@ final class WatermarkEmitter {
 
     private byte[] encode(Feed feed, List<RangeWatermark> marks, boolean beginsRound) {
         TurnFeed turns = turnsOf(feed);
-        return turns == null ? feed.kind.encode(marks) : turns.encode(marks, beginsRound);
+        return turns == null
+                ? feed.kind.encode(marks)
+                : turns.encode(
+                        marks,
+                        beginsRound,
+                        feed.input.usedPartitions(),
+                        taskContext.stages().joins().has(Feature.PACKED_STEPS));
     }
 
     private void send(Feed feed, List<RangeWatermark> marks) {
@@ -361,7 +367,9 @@ final class WatermarkEmitter {
         feed.sentInCommit = taskContext.draft().number();
         feed.nextPartition = until % partitions;
         if (until - from < feed.input.partitions()) {
-            feed.nextPartNanos = nanos() + pauseAfter(feed, until - from, record);
+            // Steps pile up until a round ends, so a pause for them would make each round longer than the last.
+            int pacedBytes = record.length - (turns == null ? 0 : Envelope.stepBytesOf(record));
+            feed.nextPartNanos = nanos() + pauseAfter(feed, until - from, pacedBytes);
         }
         if (turns != null && feed.nextPartition == 0) {
             turns.onRoundEnded();
@@ -373,8 +381,8 @@ final class WatermarkEmitter {
     }
 
     /** Every reader of a shared log works through each mark, so sharing makes a round no cheaper for them. */
-    private static long pauseAfter(Feed feed, int partitions, byte[] record) {
-        return NANOS_PER_BYTE * partitions * feed.input.logs().mostReaders() * record.length;
+    private static long pauseAfter(Feed feed, int partitions, int bytes) {
+        return NANOS_PER_BYTE * partitions * feed.input.logs().mostReaders() * bytes;
     }
 
     private long roundNanos(Feed feed) {

@@ -64,12 +64,7 @@ class LargeBroadcastChangesTest {
 
     @Test
     void alsoWithOneThatChangesAHundredTimesASecond() {
-        long seconds = secondsBehindInAWideJob(1);
-
-        KnownBug.expectFailure(
-                "WD2",
-                "seconds behind",
-                () -> assertThat(seconds).as("seconds behind").isLessThan(2));
+        assertThat(secondsBehindInAWideJob(1)).as("seconds behind").isLessThan(2);
     }
 
     /** A job that is down for a weekend needs the rows of that weekend. */

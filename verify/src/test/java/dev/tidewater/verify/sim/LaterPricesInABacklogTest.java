@@ -52,9 +52,7 @@ class LaterPricesInABacklogTest {
 
     @Test
     void norInABacklog() {
-        List<Priced> wrong = pricedBehindAnIdleTable(StagedResults::whileTheWorkersAreAway);
-
-        KnownBug.expectFailure("OD6", LATER, () -> assertNone(wrong));
+        assertNone(pricedBehindAnIdleTable(StagedResults::whileTheWorkersAreAway));
     }
 
     @Test
@@ -180,9 +178,7 @@ class LaterPricesInABacklogTest {
 
     @Test
     void alsoIfTheirRangeMovedMeanwhile() {
-        List<Priced> wrong = pricedAfterABlock(8);
-
-        KnownBug.expectFailure("OD10", LATER, () -> assertNone(wrong));
+        assertNone(pricedAfterABlock(8));
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.tidewater.engine.storage.checkpoint;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.wire.Field;
+import dev.tidewater.engine.wire.Packed;
 import dev.tidewater.engine.wire.WireFormat;
 import java.util.Comparator;
 import java.util.List;
@@ -49,7 +50,10 @@ public record BroadcastPast(
      */
     public record Turns(
             @Field(1) TurnFloors reached,
-            @Field(2) List<TurnStep> steps,
+
+            @Field(2) @Packed(field = 1401, as = PackedSteps.class)
+            List<TurnStep> steps,
+
             @Field(3) boolean mayHoldRecords,
             @Field(4) long aheadMillis) {
         /** Of a range that was imported with held records, but with nothing else of its past. */
@@ -210,7 +214,7 @@ public record BroadcastPast(
         }
         return Optional.of(new Turns(
                 TurnFloors.inherit(bounds, floorsOf(predecessors, past -> past.turns.map(Turns::reached))),
-                parts.stream().flatMap(part -> part.steps.stream()).distinct().toList(),
+                PackedSteps.unionOf(parts.stream().map(Turns::steps).toList()),
                 parts.stream().anyMatch(Turns::mayHoldRecords),
                 parts.stream().mapToLong(Turns::aheadMillis).max().orElseThrow()));
     }

@@ -27,6 +27,9 @@ final class InputTurns implements TurnSource, Arrivals {
     /** See {@link TurnLimit#of}. */
     private final LongSupplier lastDueMillis;
 
+    /** If so, a rise by idleness may give calls their cuts, and the progress must not pass one that is overdue. */
+    private final boolean leadsToTimers;
+
     /** The progress, by the watermark that the sources had when they made it. */
     private final SteppedTime progress = new SteppedTime();
 
@@ -36,7 +39,9 @@ final class InputTurns implements TurnSource, Arrivals {
             WindowCuts cuts,
             TurnSteps steps,
             BooleanSupplier areGiven,
-            LongSupplier lastDueMillis) {
+            LongSupplier lastDueMillis,
+            boolean leadsToTimers) {
+        this.leadsToTimers = leadsToTimers;
         this.lastDueMillis = lastDueMillis;
         this.cuts = cuts;
         this.steps = steps;
@@ -98,14 +103,16 @@ final class InputTurns implements TurnSource, Arrivals {
     public long progressMillis(long mark) {
         long dueMillis = Long.MAX_VALUE;
         long watermark = Long.MAX_VALUE;
+        long idleMillis = Long.MAX_VALUE;
         for (int i = 0; i < sources.size(); i++) {
             if (!sources.get(i).catchUp()) {
                 return WatermarkRule.NONE;
             }
             dueMillis = Math.min(dueMillis, sources.get(i).dueMillis());
             watermark = Math.min(watermark, sources.get(i).watermark());
+            idleMillis = leadsToTimers ? Math.min(idleMillis, sources.get(i).idleRiseMillis()) : idleMillis;
         }
-        long millis = ends.deliveredMillisIfPast(dueMillis);
+        long millis = Math.min(ends.deliveredMillisIfPast(dueMillis), idleMillis);
         if (isLimited()) {
             // Any further, and timers in processing time would reach later polls.
             millis = Math.min(millis, lastDueMillis.getAsLong() + 1);

@@ -1,15 +1,19 @@
 package dev.tidewater.engine.worker.broadcast;
 
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnStep;
 import dev.tidewater.engine.time.ProposedWatermark;
 import dev.tidewater.engine.time.RecordWindow;
+import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Watermark;
+import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.BatchWatermarks;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.input.ReadListener;
 import dev.tidewater.engine.worker.input.ReadPoint;
+import dev.tidewater.engine.worker.ticks.CutChanges;
 import dev.tidewater.engine.worker.ticks.RecordWindows;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -18,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,11 +77,13 @@ final class PartitionTurns implements ReadListener {
     }
 
     /**
-     * A watermark that the clock has raised. It gets the cut of a poll that began afterwards.
+     * A watermark that the clock has raised. It gets the cut of a poll that began afterwards, and what was overdue of it the cuts of the ticks.
      *
      * @param offset it lies just after this
+     * @param after the watermark that it rose to
+     * @param atMillis when it did
      */
-    private record Raise(long offset, ReadPoint point, long poll) implements Pending {
+    private record Raise(long offset, ReadPoint point, long after, long atMillis, long poll) implements Pending {
         @Override
         public Watermark before() {
             return point.watermark();
@@ -110,6 +117,12 @@ final class PartitionTurns implements ReadListener {
 
     /** The same with every table that can be had. It is null until the tables have been seen to reach it. */
     private @Nullable RecordWindow ready;
+
+    /** Null unless the partition can go idle, and the range has started. */
+    private @Nullable IdleSchedule schedule;
+
+    /** The changes during the first that is pending, if that is a rise which was overdue. */
+    private @Nullable CutChanges changes;
 
     PartitionTurns(
             InputQueue queue, RecordWindows windows, WindowCuts cuts, TurnSteps steps, BooleanSupplier areGiven) {
@@ -155,12 +168,12 @@ final class PartitionTurns implements ReadListener {
     }
 
     @Override
-    public void onRaise(ReadPoint before) {
+    public void onRaise(ReadPoint before, long watermark) {
         if (areGiven.getAsBoolean()) {
             // The first must not be put off for ever.
             boolean isRepeat = pending.size() > 1 && pending.getLast() instanceof Raise;
             ReadPoint lowest = isRepeat ? ((Raise) pending.removeLast()).point : before;
-            pending.add(new Raise(before.offset() - 1, lowest, cuts.askForCut()));
+            pending.add(new Raise(before.offset() - 1, lowest, watermark, cuts.nowMillis(), cuts.askForCut()));
         }
     }
 
@@ -168,6 +181,8 @@ final class PartitionTurns implements ReadListener {
     public void onStart() {
         pending.clear();
         foreignBatches = 0;
+        changes = null;
+        schedule = queue.idleness().map(cuts::scheduleOf).orElse(null);
     }
 
     /** No record of the range lies between that and the position, since none is processed before all earlier turns are found. */
@@ -191,6 +206,11 @@ final class PartitionTurns implements ReadListener {
     /** The partition's own, at the position. It may cost a call of the job's function. */
     long watermark() {
         return ProposedWatermark.orNone(queue.watermark());
+    }
+
+    /** When idleness would raise that in a job that kept up, or the end of time. */
+    long idleRiseMillis() {
+        return schedule == null ? Long.MAX_VALUE : schedule.riseMillisOf(watermark());
     }
 
     /** Finds the turns up to and with an offset. Returns false if it has to wait for one. */
@@ -229,6 +249,9 @@ final class PartitionTurns implements ReadListener {
                     boolean isPassed = read.offset() < queue.position();
                     take(read, cuts.turnOf(ready, windowNanos, read.records, read.next, isPassed));
                 }
+                if (schedule != null) {
+                    schedule.onRecord(ready.byMillis());
+                }
                 foundUntil = read.offset() + 1;
                 if (++read.next == read.until) {
                     foreignBatches -= read.hasOwn ? 0 : 1;
@@ -236,7 +259,9 @@ final class PartitionTurns implements ReadListener {
                 }
             }
             case Raise raise -> {
-                rise(raise, cuts.exactTurnOf(ready));
+                if (!riseThrough(raise, ready)) {
+                    return false;
+                }
                 window = null;
                 ready = null;
                 removeFirst();
@@ -261,7 +286,7 @@ final class PartitionTurns implements ReadListener {
     }
 
     private void take(Read read, Turn own) {
-        rise(read, own);
+        rise(read::before, own);
         Turn turn = own.dueAt(running.dueMillis());
         if (turns.isEmpty() || !turn.equals(turns.lastEntry().getValue())) {
             turns.put(read.offset(), turn);
@@ -272,14 +297,49 @@ final class PartitionTurns implements ReadListener {
         }
     }
 
-    private void rise(Pending at, Turn own) {
+    /** Returns false while it waits for ticks. */
+    private boolean riseThrough(Raise raise, RecordWindow present) {
+        long before = raise.before().millis();
+        long dueMillis = schedule == null ? Long.MAX_VALUE : schedule.riseMillisOf(before);
+        TableCut known = steps.turnFor(before + 1).orElse(running).cut();
+        if (changes == null
+                && dueMillis < raise.atMillis - SourceTime.PROMPT_MILLIS
+                && !known.includes(present.cut())) {
+            changes = cuts.changesFrom(dueMillis, known);
+        }
+        long unchangedMillis = WatermarkRule.NONE;
+        while (changes != null) {
+            RecordWindow change = changes.next();
+            if (change == null && !changes.hasEnded()) {
+                return false;
+            }
+            unchangedMillis = change == null ? changes.unchangedMillis() : change.afterMillis();
+            if (change == null || change.byMillis() >= raise.atMillis) {
+                changes = null;
+            } else {
+                riseAfter(unchangedMillis, raise, change);
+            }
+        }
+        riseAfter(unchangedMillis, raise, present);
+        return true;
+    }
+
+    /** For a cut that is needed by the part of a rise which would have come after a time. */
+    private void riseAfter(long millis, Raise raise, RecordWindow of) {
+        Watermark above = schedule == null || millis == WatermarkRule.NONE
+                ? raise.before()
+                : raise.before().raisedTo(Math.min(schedule.watermarkAt(millis), raise.after) - 1);
+        rise(() -> above, cuts.exactTurnOf(of));
+    }
+
+    private void rise(Supplier<@Nullable Watermark> at, Turn own) {
         // A timer must not go by a guess, so it sees the latest of a table whose end after a gap is unknown.
         Turn bounded = own.upTo().map(own::onlyTablesOf).orElse(own);
         Turn next = running.followedBy(bounded.dueAt(Math.max(own.dueMillis(), running.dueMillis())));
         if (followsInheritedCut || !next.seesTheSameAs(running)) {
             followsInheritedCut = false;
             running = next;
-            Watermark before = at.before();
+            Watermark before = at.get();
             if (before != null) {
                 steps.add(new TurnStep(before.millis(), next));
             }

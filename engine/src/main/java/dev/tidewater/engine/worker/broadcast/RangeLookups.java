@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,7 +112,13 @@ public final class RangeLookups {
                 new PolledTurns(shared, cuts, reached),
                 steps -> progress instanceof ConfirmedEnds ends
                         ? new InputTurns(
-                                sources, ends, cuts, steps, shared::givesTurns, () -> shared.limit.of(stageNumber))
+                                sources,
+                                ends,
+                                cuts,
+                                steps,
+                                shared::givesTurns,
+                                () -> shared.limit.of(stageNumber),
+                                leadsToTimers(layout))
                         : new SentTurns(
                                 shared,
                                 stageNumber,
@@ -121,6 +128,12 @@ public final class RangeLookups {
                                 reached,
                                 new FirstCut(shared.order.cuts(), copies.onTheWayOf(stage), stamps),
                                 inherited));
+    }
+
+    /** Whether this stage or a later one may have timers that lookups follow. */
+    private boolean leadsToTimers(JobTopology layout) {
+        return IntStream.range(stageNumber, layout.inputs().size())
+                .anyMatch(later -> layout.inputs().get(later).timers() && joins.leadsToLookups(later));
     }
 
     boolean givesTurns() {
@@ -133,6 +146,12 @@ public final class RangeLookups {
 
     /** For a checkpoint at the input's present position. It is empty while there is nothing to record. */
     public Optional<BroadcastPast> past() {
+        return pastOfTables()
+                .map(past -> givesTurns() ? past.with(seen.toStore(false), Optional.of(turns.toStore())) : past);
+    }
+
+    /** The same without its floors and steps, which can be many. */
+    public Optional<BroadcastPast> pastOfTables() {
         Optional<BroadcastPast> byStamps = stamps.past();
         if (!givesTurns()) {
             return byStamps;
@@ -141,7 +160,7 @@ public final class RangeLookups {
             seen.refresh();
         }
         lastPast = byStamps.orElse(lastPast);
-        return Optional.of(lastPast.with(seen.toStore(false), Optional.of(turns.toStore())));
+        return Optional.of(lastPast);
     }
 
     /** Adds what each of the latest keys has seen to the past with which the range has closed, unless its calls come in order anyway. */

@@ -3,10 +3,12 @@ package dev.tidewater.engine.worker.broadcast;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.PackedSteps;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnFloors;
@@ -37,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  * time has that of the step at which the watermark passed it, and a timer in processing time one that its range has reached.
  */
 public final class RangeTurns {
-    /** Each commit of the range has them, so it keeps fewer than its memory does. */
-    private static final int MAX_STORED_STEPS = 256;
+    /** Each commit of the range has them. So unless it can pack them, it keeps fewer than its memory does. */
+    private static final int MAX_UNPACKED_STEPS = 256;
 
     private final RangeLookups.Shared shared;
     private final boolean hasEventTime;
@@ -354,7 +356,9 @@ public final class RangeTurns {
         }
         return new BroadcastPast.Turns(
                 reached.toStore(false),
-                steps.atMost(MAX_STORED_STEPS),
+                shared.joins().has(Feature.PACKED_STEPS)
+                        ? PackedSteps.of(steps.atMost(TurnSteps.MAX_STEPS))
+                        : steps.atMost(MAX_UNPACKED_STEPS),
                 holdsRecords(),
                 source instanceof InputTurns input ? input.aheadMillis() : 0);
     }

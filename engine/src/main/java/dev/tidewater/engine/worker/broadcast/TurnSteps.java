@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.broadcast;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnStep;
+import dev.tidewater.engine.time.ticks.Tick;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,11 +11,17 @@ import java.util.Optional;
 /**
  * For each watermark, the turn that it needs: the latest of all the {@link TurnStep}s below it. Both rise from one step to the next.
  *
- * <p>When there are too many, neighbours are joined into one with the lower watermark and the later turn. A timer may then see a later
- * table than it should, but never an earlier one.
+ * <p>When there are too many, those that are due within one cell of a fixed grid are joined into one, with the lowest watermark and the latest turn. A
+ * timer may then see a table that is later by up to a cell, but never an earlier one. Joining them again adds nothing to that.
  */
 public final class TurnSteps {
-    static final int MAX_STEPS = 4096;
+    public static final int MAX_STEPS = 4096;
+
+    /** A range that is behind tells no finer times apart. The grid is twice as wide for each time that this one leaves too many steps. */
+    private static final long GRID_MILLIS = Tick.INTERVAL.toMillis();
+
+    /** What a joining frees at least, so that the next is not due at once. */
+    private static final int SLACK = MAX_STEPS / 16;
 
     private final List<TurnStep> steps = new ArrayList<>();
 
@@ -32,7 +39,7 @@ public final class TurnSteps {
         tidyFrom(place);
         if (steps.size() > MAX_STEPS) {
             List<TurnStep> untold = steps.subList(Math.min(countBelow(toldWatermark), MAX_STEPS / 2), steps.size());
-            List<TurnStep> fewer = joined(untold, untold.size() / 2);
+            List<TurnStep> fewer = joined(untold, untold.size() - SLACK);
             untold.clear();
             steps.addAll(fewer);
         }
@@ -42,6 +49,11 @@ public final class TurnSteps {
     public List<TurnStep> between(long fromWatermark, long untilWatermark) {
         int from = countBelow(fromWatermark);
         return List.copyOf(steps.subList(from, Math.max(from, countBelow(untilWatermark))));
+    }
+
+    /** All of them, with one for each cell of the finest grid. */
+    public List<TurnStep> onGrid() {
+        return onGrid(steps, GRID_MILLIS);
     }
 
     /** The turn that a watermark needs to reach a time, unless no step lies below that. */
@@ -119,16 +131,25 @@ public final class TurnSteps {
     }
 
     private static List<TurnStep> joined(List<TurnStep> steps, int count) {
-        if (steps.size() <= count) {
-            return List.copyOf(steps);
-        }
-        int each = Math.ceilDiv(steps.size(), count);
-        List<TurnStep> fewer = new ArrayList<>(count);
-        for (int from = 0; from < steps.size(); from += each) {
-            Turn last = steps.get(Math.min(from + each, steps.size()) - 1).turn();
-            fewer.add(new TurnStep(steps.get(from).watermark(), last));
+        List<TurnStep> fewer = steps;
+        for (long gridMillis = GRID_MILLIS; fewer.size() > count; gridMillis *= 2) {
+            fewer = onGrid(fewer, gridMillis);
         }
         return List.copyOf(fewer);
+    }
+
+    /** Steps that are due at the very same time may have been put off until then, however far apart they are. The finest grid leaves those alone. */
+    private static List<TurnStep> onGrid(List<TurnStep> steps, long gridMillis) {
+        List<TurnStep> fewer = new ArrayList<>();
+        for (TurnStep step : steps) {
+            long dueMillis = step.turn().dueMillis();
+            long lastMillis = fewer.isEmpty() ? 0 : fewer.getLast().turn().dueMillis();
+            boolean joins = !fewer.isEmpty()
+                    && Math.floorDiv(dueMillis, gridMillis) == Math.floorDiv(lastMillis, gridMillis)
+                    && (dueMillis > lastMillis || gridMillis > GRID_MILLIS);
+            fewer.add(joins ? new TurnStep(fewer.removeLast().watermark(), step.turn()) : step);
+        }
+        return fewer;
     }
 
     /** Raises a new step and those after it to their predecessors, and joins neighbours with one cut. */

@@ -5,7 +5,9 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
+import dev.tidewater.engine.time.Idleness;
 import dev.tidewater.engine.time.RecordWindow;
+import dev.tidewater.engine.worker.ticks.CutChanges;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -80,6 +82,19 @@ final class WindowCuts {
     /** For what the clock brings about with no record: an idle watermark, or a timer. */
     long askForCut() {
         return shared.order().cuts().askSoon();
+    }
+
+    long nowMillis() {
+        return shared.order().clock().nowMillis();
+    }
+
+    IdleSchedule scheduleOf(Idleness idleness) {
+        return new IdleSchedule(idleness, () -> nowMillis() - shared.clock().nowMillis());
+    }
+
+    /** Those that came after a time, beyond a cut. */
+    CutChanges changesFrom(long millis, TableCut known) {
+        return new CutChanges(shared.order(), millis, known, this::namesEveryTable);
     }
 
     /** The present as a window, or null until the cut has come. */

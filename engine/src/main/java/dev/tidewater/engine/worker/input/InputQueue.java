@@ -17,6 +17,7 @@ import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.storage.checkpoint.PendingTombstones;
 import dev.tidewater.engine.storage.checkpoint.SlicePosition;
 import dev.tidewater.engine.storage.checkpoint.SourceFloor;
+import dev.tidewater.engine.time.Idleness;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayDeque;
@@ -812,6 +813,11 @@ public final class InputQueue implements RangeInput {
                 : Optional.empty();
     }
 
+    /** Empty also until the range has started. */
+    public Optional<Idleness> idleness() {
+        return rule == null ? Optional.empty() : rule.idleness();
+    }
+
     boolean isGoingIdle() {
         return rule != null && rule.isGoingIdle();
     }
@@ -833,11 +839,12 @@ public final class InputQueue implements RangeInput {
         }
     }
 
-    /** Time has passed with no record, so the rise belongs to the present. */
+    /** Time has passed with no record, so the rise ends in the present. */
     void raiseIdleWatermark(long watermark) {
         if (listener != null && !readWatermark.hasReached(watermark)) {
-            listener.onRaise(new ReadPoint(
-                    readOffset, readWatermark, readOfPartition == null ? readWatermark : readOfPartition));
+            listener.onRaise(
+                    new ReadPoint(readOffset, readWatermark, readOfPartition == null ? readWatermark : readOfPartition),
+                    watermark);
         }
         raiseWatermark(watermark);
     }

@@ -15,7 +15,7 @@ public interface ReadListener {
     boolean isFull();
 
     /** The watermark is about to rise with no record, once the range has come to a point. */
-    void onRaise(ReadPoint before);
+    void onRaise(ReadPoint before, long watermark);
 
     /** The queue has dropped its records, and reads on from its {@linkplain InputQueue#resumePoint resume point}. */
     void onStart();

@@ -23,7 +23,7 @@ final class BroadcastRecorder {
 
     /** Returns {@link #isDue}. */
     boolean tick(Checkpoint sealed, long nowNanos) {
-        isDue = present()
+        isDue = (lookups == null || isStopped ? last : lookups.pastOfTables())
                 .filter(past -> sealed.broadcastPast()
                         .filter(before -> before.sinceMillis() == past.sinceMillis())
                         .filter(before ->

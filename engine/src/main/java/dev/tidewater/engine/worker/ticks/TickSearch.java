@@ -55,7 +55,13 @@ final class TickSearch {
             long fromMillis,
             long fromPage,
             Consumer<Found> then) {
-        TickSearch search = new TickSearch(pages, tick -> tick.has(partition, offset, leaderEpoch), fromMillis, then);
+        findFirst(pages, tick -> tick.has(partition, offset, leaderEpoch), fromMillis, fromPage, then);
+    }
+
+    /** The same for any test that all ticks pass from some place on. */
+    static void findFirst(
+            TickPages pages, Predicate<Tick> isSought, long fromMillis, long fromPage, Consumer<Found> then) {
+        TickSearch search = new TickSearch(pages, isSought, fromMillis, then);
         if (fromPage == FROM_THE_END) {
             search.beginAfresh();
         } else {
