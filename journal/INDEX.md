@@ -636,6 +636,7 @@
 - [O4. Results that were only held back count as in doubt](bugs/bug-O4-held-results-count-as-in-doubt.md)
 - [OD1. `resume-output` also took in workers that were about to go on by themselves](bugs/bug-OD1-order-takes-in-harmless-doubts.md)
 - [OD10. Moves give windows that wait for a blocked partition later broadcast rows](bugs/bug-OD10-moves-blur-the-steps-of-waiting-windows.md)
+- [OD10b. Timers that wait for over six minutes can see later broadcast rows](bugs/bug-OD10b-a-long-wait-blurs-the-steps.md)
 - [OD1b. A table behind a `keyBy` keeps a stale row for good](bugs/bug-OD1b-a-rekeyed-table-keeps-a-stale-row.md)
 - [OD1c. A join of two tables, or a ranking of one, keeps a stale row for good](bugs/bug-OD1c-table-operators-keep-a-stale-row.md)
 - [OD2. A grown table keeps a stale row if one of its writers has not heard of the growth](bugs/bug-OD2-two-writers-leave-a-stale-row.md)

@@ -27,6 +27,7 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.TurnFloors;
 import dev.tidewater.verify.sim.StagedLookups.Priced;
+import dev.tidewater.verify.sim.cluster.Machine;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.Test;
 class LaterPricesInABacklogTest {
     private static final String LATER = "results with a later price";
     private static final String BLOCKS = "blocks";
+    private static final String AT_ITS_KEY = "at its key";
     private static final String NEW = "new";
 
     private final AtomicBoolean isMended = new AtomicBoolean();
@@ -53,6 +55,37 @@ class LaterPricesInABacklogTest {
     @Test
     void norInABacklog() {
         assertNone(pricedBehindAnIdleTable(StagedResults::whileTheWorkersAreAway));
+    }
+
+    @Test
+    void norIfItsWorkerDiesAgainBeforeTheTableCountsAsIdle() {
+        assertNone(pricedBehindAnIdleTable((job, sends) -> {
+            job.cluster.workers().forEach(Machine::kill);
+            sends.run();
+            job.cluster.workers().forEach(job.cluster::boot);
+            job.pass(10);
+            job.whileTheWorkersAreAway(() -> {});
+        }));
+    }
+
+    @Test
+    void timersThatIdlenessFiresAfterAnOutageHaveThePricesOfTheirTimes() {
+        EventTime<String> idling = EventTime.<String>ofRecords(Duration.ZERO).idleAfter(Duration.ofMillis(100));
+        StagedLookups job = new StagedLookups(StagedLookups.pricing(
+                pipeline -> pipeline.from(Job.reading(INPUT, TEXT, TEXT).eventTime(idling))
+                        .byKey()
+                        .process("reminders", new Reminding())));
+        job.setThePrice();
+        job.startOneWorker();
+        job.rounds(60, () -> {});
+        for (int round = 5; round < 25; round++) {
+            long dueMillis = job.nowMillis() + 1_000 * round + StagedLookups.HALF_A_ROUND_MILLIS;
+            job.write(INPUT, "" + dueMillis, AT_ITS_KEY);
+        }
+        job.pass(2);
+        job.whileTheWorkersAreAway(() -> job.rounds(30, () -> {}));
+
+        assertNone(job.mispriced(20));
     }
 
     @Test
@@ -333,11 +366,13 @@ class LaterPricesInABacklogTest {
         return !event.endsWith(BLOCKS);
     }
 
-    /** Gives its key, which is a time, just after each event's own. */
+    /** Gives its key, which is a time, just after each event's own time or at that one. */
     private record Reminding() implements ProcessFunction<String, String, String> {
         @Override
         public void process(String key, String event, Context context, Consumer<String> out) {
-            context.timers().set(Timer.inEventTime(context.timestampMillis() + 1));
+            context.timers()
+                    .set(Timer.inEventTime(
+                            event.equals(AT_ITS_KEY) ? Long.parseLong(key) : context.timestampMillis() + 1));
         }
 
         @Override

@@ -67,6 +67,9 @@ public record Turn(
 
     /** As {@link #raisedTo}, but without the tables that the later of the two lacks, which may have changed. On a tie, the other is later. */
     public Turn followedBy(Turn other) {
+        if (other.dueMillis >= dueMillis && upTo.isEmpty() && other.upTo.isEmpty() && other.cut.includes(cut)) {
+            return other;
+        }
         return raisedTo(other).onlyTablesOf(other.dueMillis >= dueMillis ? other.cut : cut);
     }
 

@@ -78,8 +78,8 @@ public record TurnFloors(@Field(1) Turn ofAll, @Field(2) List<Lead> leads) {
 
     /** For keys that have changed partitions, and whose hashes therefore still name them while slices do not. */
     TurnFloors withOnlyKeysAhead() {
-        TurnFloors ahead =
-                new TurnFloors(ofAll, leads.stream().filter(lead -> !lead.hashes.isEmpty()).toList());
+        TurnFloors ahead = new TurnFloors(
+                ofAll, leads.stream().filter(lead -> !lead.hashes.isEmpty()).toList());
         int keys = ahead.leads.stream().mapToInt(lead -> lead.hashes.size()).sum();
         return keys <= MAX_KEYS_AHEAD ? ahead : ahead.forAnyKey();
     }

@@ -100,7 +100,7 @@ public final class RangeLookups {
                 start.range().slice(),
                 history.partitions(),
                 stage.tableLookup() != null,
-() -> joins.has(Feature.KEYS_AHEAD));
+                () -> joins.has(Feature.KEYS_AHEAD));
         this.seen = new SeenCuts(tables, stamps, floors.apply(lastPast.seen()), lastPast);
         TrackFloors reached = floors.apply(lastPast.turns().map(BroadcastPast.Turns::reached));
         BroadcastPast inherited = lastPast;

@@ -32,6 +32,9 @@ public final class TurnSteps {
         long watermark = Math.max(step.watermark(), toldWatermark);
         int place = countBelow(watermark);
         Turn turn = step.turn();
+        if (isKnown(step, place)) {
+            return;
+        }
         if (place < steps.size() && steps.get(place).watermark() == watermark) {
             turn = steps.remove(place).turn().followedBy(turn);
         }
@@ -169,6 +172,13 @@ public final class TurnSteps {
                 steps.set(i++, new TurnStep(step.watermark(), raised));
             }
         }
+    }
+
+    /** Most steps come more than once, from several senders and in several rounds. */
+    private boolean isKnown(TurnStep step, int place) {
+        Turn before = place == 0 ? Turn.NONE : steps.get(place - 1).turn();
+        return (step.turn().dueMillis() < before.dueMillis() && !step.turn().seesMoreThan(before))
+                || (place < steps.size() && steps.get(place).equals(step));
     }
 
     private int countBelow(long watermark) {

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -141,11 +142,15 @@ final class Batch {
     private Item waitingForItsTurn(int index, Item item) {
         Recipe soFar = recipe.before(index + 1);
         Optional<String> onlyKey = Optional.of(item.key()).filter(_ -> soFar.staysAtTheSource());
-        return Stream.concat(Stream.of(Script.USES), soFar.steps().stream().flatMap(it -> it.otherInput().stream()))
-                .map(topic -> watermarksOf(topic).reaching(item.turnMillis(), onlyKey))
+        LongFunction<Cause> reaching = millis -> Stream.concat(
+                        Stream.of(Script.USES), soFar.steps().stream().flatMap(it -> it.otherInput().stream()))
+                .map(topic -> watermarksOf(topic).reaching(millis, onlyKey))
                 .reduce(Cause::and)
-                .map(item::waitingFor)
                 .orElseThrow();
+        // What a function has taken in no order must keep the order that it gave, so a late record then waits only for
+        // its own time.
+        boolean keepsItsPlace = soFar.endsWith(Step.JOIN_AS_OF) && Trait.hasFunctionBehindAKeyBy(soFar);
+        return item.waitingFor(reaching.apply(keepsItsPlace ? item.millis() : item.turnMillis()));
     }
 
     private Watermarks watermarksOf(String topic) {

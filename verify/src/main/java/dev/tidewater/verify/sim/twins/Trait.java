@@ -147,7 +147,7 @@ public enum Trait {
         };
     }
 
-    private static boolean hasFunctionBehindAKeyBy(Recipe recipe) {
+    static boolean hasFunctionBehindAKeyBy(Recipe recipe) {
         return recipe.has(step -> step == Step.PASS || step == Step.WATCHDOG, earlier -> earlier.has(Step.REKEY));
     }
 }
