@@ -107,6 +107,7 @@
 - [Only evidence moves the input clock](decisions/only-evidence-moves-the-input-clock.md)
 - [Operations in the fault check, and Kafka 3.9](decisions/operations-in-chaos.md)
 - [Outputs whose records are gone](decisions/outputs-without-evidence.md)
+- [An overdue timer finds its place by the ticks](decisions/overdue-timers-go-by-the-ticks.md)
 - [Overlapping a range's flushes](decisions/overlapping-flushes.md)
 - [Our own Kafka client, on NetworkClient](decisions/own-kafka-client.md)
 - [Pacing](decisions/pacing.md)
@@ -770,14 +771,15 @@
 - [SV4. Copying back did not mend a savepoint that had lost its manifest and a shared file](bugs/bug-SV4-copy-back-without-a-manifest.md)
 - [SV5. A listing without a size ended a command with a NullPointerException](bugs/bug-SV5-listing-without-a-size.md)
 - [SX1. A scan cannot pass a key of 50 kB](bugs/bug-SX1-a-scan-cannot-pass-a-long-key.md)
-- [SX2. After a move in a backlog, later events cancel timers](bugs/bug-SX2-later-events-after-a-move.md)
+- [SX2. After a move in a backlog, later events cancelled timers](bugs/bug-SX2-later-events-after-a-move.md)
 - [SX2a. An event of a faster source can cancel a timer that was due before it](bugs/bug-SX2a-later-events-from-a-faster-source.md)
-- [SX3. In a long backlog, later events cancel timers](bugs/bug-SX3-later-events-in-a-long-backlog.md)
+- [SX3. In a long backlog, later events cancelled timers](bugs/bug-SX3-later-events-in-a-long-backlog.md)
 - [SX4. A growth stalls, and then blocks, if a broadcast table has a long history](bugs/bug-SX4-a-loading-worker-is-given-ranges.md)
 - [SX5. A walk over a map can take quadratic time, and count as hung](bugs/bug-SX5-a-walk-after-many-puts-is-quadratic.md)
 - [T1. A deposed controller left a savepoint's pause standing](bugs/bug-T1-abandoned-cut-stays-paused.md)
 - [TA1. An import let a time to live change its clock](bugs/bug-TA1-import-changes-a-clock.md)
 - [TA10. A JSON tree as a key had one state for each order of its fields](bugs/bug-TA10-json-trees-as-keys.md)
+- [TA1b. After `--give-up`, a partition could stay without a leader for good](bugs/bug-TA1b-a-partition-stays-leaderless-after-giving-up.md)
 - [TA2. The new rules for JSON inputs refused sound records](bugs/bug-TA2-sound-json-inputs-refused.md)
 - [TA3. Four losses passed `JsonCodec`'s comparison](bugs/bug-TA3-json-losses-that-passed.md)
 - [TA4. Three losses passed `AvroCodec`'s check](bugs/bug-TA4-avro-losses-that-passed.md)
@@ -803,6 +805,12 @@
 - [TC5. Before the first watermark, state that a processing-time timer wrote expired at once](bugs/bug-TC5-state-expires-before-the-first-watermark.md)
 - [TC6. An upsert topic ended on a key's old value if the key left the cache in mid-commit](bugs/bug-TC6-an-upsert-goes-back-after-an-eviction.md)
 - [TD1. `replace-journal --go-back` waited for ever for a savepoint whose worker had died](bugs/bug-TD1-savepoint-with-no-copier.md)
+- [TD2. A new leader's autoscaler shrank a blocked job to the workers that were alive](bugs/bug-TD2-a-new-leader-shrinks-a-blocked-job.md)
+- [TD3. A job that ends at a time lost the rows of a compacted table that was made with `asTable()`](bugs/bug-TD3-an-end-at-a-time-hides-a-streams-rows.md)
+- [TD4. With `--until latest`, a `joinAsOf` of a quiet table gave no results](bugs/bug-TD4-an-idle-table-holds-events-at-the-end.md)
+- [TD5. A record that had just been reported as alone was paired after an upgrade](bugs/bug-TD5-a-reported-record-is-paired-after-an-upgrade.md)
+- [TD6. A job ended as a success although it had reported lost results](bugs/bug-TD6-an-end-hides-lost-results.md)
+- [TD7. After an upgrade that allows more lateness, `deduplicate` lets repeats through](bugs/bug-TD7-more-lateness-lets-repeats-through.md)
 - [TE1. Compaction during the first load of an `asTable()` gave a wrong join](bugs/bug-TE1-as-table-in-a-backlog.md)
 - [TE2. A late row was mapped once for each join](bugs/bug-TE2-late-row-mapped-twice.md)
 - [TE4. A join replaced the author's own `onLate`](bugs/bug-TE4-on-late-replaced.md)
