@@ -9,7 +9,7 @@ It was found in an outside test of 47b3386f1, on real processes. A `joinAsOf` ha
 When idleness raises a watermark, `PartitionTurns.onRaise` gives the whole rise the cut of the present. A job that keeps up makes that rise in many steps, each with the cut of its own time. The ticks still have those cuts. A window behind an idle partition takes the same path.
 
 ## Fix
-A rise that is overdue takes its steps from the ticks (`CutChanges`). Each part of it gets the cut of the time at which a job that kept up would have made it (`IdleSchedule`).
+A rise that is overdue takes its steps from the ticks (`CutChanges`). Each part of it gets the cut of the time at which a job that kept up would have made it (`IdleSchedule`). In a gap the table's timestamps decide, as for an overdue timer in processing time. The first attempt read the ticks in the order of their topic, and was a second late: two that are written together can change places.
 
 That was not enough. The idle partition's progress had long passed those times, so the stage behind it had released the whole backlog, and a timer sees no less than its range's records. The progress now stops where the partition would have gone idle, until the rise is made.
 

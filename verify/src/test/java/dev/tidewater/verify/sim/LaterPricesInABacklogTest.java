@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** All clocks are right and a controller sees every record arrive, so each lookup of a backlog must see the broadcast table of its own time. */
@@ -70,22 +71,15 @@ class LaterPricesInABacklogTest {
 
     @Test
     void timersThatIdlenessFiresAfterAnOutageHaveThePricesOfTheirTimes() {
-        EventTime<String> idling = EventTime.<String>ofRecords(Duration.ZERO).idleAfter(Duration.ofMillis(100));
-        StagedLookups job = new StagedLookups(StagedLookups.pricing(
-                pipeline -> pipeline.from(Job.reading(INPUT, TEXT, TEXT).eventTime(idling))
-                        .byKey()
-                        .process("reminders", new Reminding())));
-        job.setThePrice();
-        job.startOneWorker();
-        job.rounds(60, () -> {});
-        for (int round = 5; round < 25; round++) {
-            long dueMillis = job.nowMillis() + 1_000 * round + StagedLookups.HALF_A_ROUND_MILLIS;
-            job.write(INPUT, "" + dueMillis, AT_ITS_KEY);
-        }
-        job.pass(2);
-        job.whileTheWorkersAreAway(() -> job.rounds(30, () -> {}));
+        assertNone(remindedByIdleness(StagedResults::whileTheWorkersAreAway));
+    }
 
-        assertNone(job.mispriced(20));
+    @Test
+    void soTheyDoAfterAFullStop() {
+        assertNone(remindedByIdleness((job, sends) -> job.whileAway(
+                Stream.concat(job.cluster.workers().stream(), job.cluster.controllers().stream())
+                        .toList(),
+                sends)));
     }
 
     @Test
@@ -244,6 +238,26 @@ class LaterPricesInABacklogTest {
                 .skip(63)
                 .filter(result -> result.priceMillis() > result.dueMillis() + 5_000)
                 .toList();
+    }
+
+    /** Twenty timers fall due in the outage, each in the middle of a round. */
+    private static List<Priced> remindedByIdleness(BiConsumer<StagedLookups, Runnable> during) {
+        EventTime<String> idling = EventTime.<String>ofRecords(Duration.ZERO).idleAfter(Duration.ofMillis(100));
+        StagedLookups job = new StagedLookups(StagedLookups.pricing(
+                pipeline -> pipeline.from(Job.reading(INPUT, TEXT, TEXT).eventTime(idling))
+                        .byKey()
+                        .process("reminders", new Reminding())));
+        job.setThePrice();
+        job.startOneWorker();
+        job.rounds(60, () -> {});
+        for (int round = 5; round < 25; round++) {
+            long dueMillis = job.nowMillis() + 1_000 * round + StagedLookups.HALF_A_ROUND_MILLIS;
+            job.write(INPUT, "" + dueMillis, AT_ITS_KEY);
+        }
+        job.pass(2);
+        during.accept(job, () -> job.rounds(30, () -> {}));
+
+        return job.mispriced(20);
     }
 
     /** The function throws while an event's row is missing. */

@@ -35,7 +35,7 @@ final class IdleSchedule {
 
     /** That of a partition which is idle at a time. */
     long watermarkAt(long millis) {
-        return sum(millis - clockAheadMillis.getAsLong(), -idleness.behindMillis());
+        return sum(millis - clockAheadMillis.getAsLong(), -idleness.behindMillis() - 1);
     }
 
     /** A job may give any durations, and its events any times. */

@@ -8,12 +8,10 @@ import dev.tidewater.engine.time.ProposedWatermark;
 import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Watermark;
-import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.BatchWatermarks;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.input.ReadListener;
 import dev.tidewater.engine.worker.input.ReadPoint;
-import dev.tidewater.engine.worker.ticks.CutChanges;
 import dev.tidewater.engine.worker.ticks.RecordWindows;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -121,8 +119,8 @@ final class PartitionTurns implements ReadListener {
     /** Null unless the partition can go idle, and the range has started. */
     private @Nullable IdleSchedule schedule;
 
-    /** The changes during the first that is pending, if that is a rise which was overdue. */
-    private @Nullable CutChanges changes;
+    /** Null unless the first that is pending is such a rise. */
+    private @Nullable OverdueRise overdue;
 
     PartitionTurns(
             InputQueue queue, RecordWindows windows, WindowCuts cuts, TurnSteps steps, BooleanSupplier areGiven) {
@@ -181,7 +179,7 @@ final class PartitionTurns implements ReadListener {
     public void onStart() {
         pending.clear();
         foreignBatches = 0;
-        changes = null;
+        overdue = null;
         schedule = queue.idleness().map(cuts::scheduleOf).orElse(null);
     }
 
@@ -297,39 +295,25 @@ final class PartitionTurns implements ReadListener {
         }
     }
 
-    /** Returns false while it waits for ticks. */
-    private boolean riseThrough(Raise raise, RecordWindow present) {
-        long before = raise.before().millis();
-        long dueMillis = schedule == null ? Long.MAX_VALUE : schedule.riseMillisOf(before);
-        TableCut known = steps.turnFor(before + 1).orElse(running).cut();
-        if (changes == null
-                && dueMillis < raise.atMillis - SourceTime.PROMPT_MILLIS
-                && !known.includes(present.cut())) {
-            changes = cuts.changesFrom(dueMillis, known);
-        }
-        long unchangedMillis = WatermarkRule.NONE;
-        while (changes != null) {
-            RecordWindow change = changes.next();
-            if (change == null && !changes.hasEnded()) {
-                return false;
-            }
-            unchangedMillis = change == null ? changes.unchangedMillis() : change.afterMillis();
-            if (change == null || change.byMillis() >= raise.atMillis) {
-                changes = null;
-            } else {
-                riseAfter(unchangedMillis, raise, change);
+    /** Returns false if it has to wait. */
+    private boolean riseThrough(Raise raise, RecordWindow polled) {
+        if (overdue == null && schedule != null) {
+            long before = raise.before().millis();
+            long dueMillis = schedule.riseMillisOf(before);
+            TableCut known = steps.turnFor(before + 1).orElse(running).cut();
+            if (dueMillis < raise.atMillis - SourceTime.PROMPT_MILLIS && !known.includes(polled.cut())) {
+                RecordWindow present = new RecordWindow(raise.atMillis, raise.atMillis, false, known, polled.cut());
+                overdue = new OverdueRise(cuts, schedule, dueMillis, known, present);
             }
         }
-        riseAfter(unchangedMillis, raise, present);
-        return true;
-    }
-
-    /** For a cut that is needed by the part of a rise which would have come after a time. */
-    private void riseAfter(long millis, Raise raise, RecordWindow of) {
-        Watermark above = schedule == null || millis == WatermarkRule.NONE
-                ? raise.before()
-                : raise.before().raisedTo(Math.min(schedule.watermarkAt(millis), raise.after) - 1);
-        rise(() -> above, cuts.exactTurnOf(of));
+        if (overdue == null) {
+            rise(raise::before, cuts.exactTurnOf(polled));
+            return true;
+        }
+        boolean isDone = overdue.advance(step ->
+                rise(() -> raise.before().raisedTo(Math.min(step.watermark(), raise.after - 1)), step.turn()));
+        overdue = isDone ? null : overdue;
+        return isDone;
     }
 
     private void rise(Supplier<@Nullable Watermark> at, Turn own) {

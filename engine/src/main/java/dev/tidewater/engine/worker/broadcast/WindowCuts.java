@@ -114,17 +114,28 @@ final class WindowCuts {
         if (time.isLatest()) {
             return new Turn(window.byMillis(), TableCut.NONE, Optional.of(window.cut()));
         }
-        long millis = time.onClockAheadBy(aheadMillis()).untilMillis();
+        TableCut cut = cutByStamps(time.onClockAheadBy(aheadMillis()).untilMillis(), window, knownNanos);
+        long sentMillis = shared.order().clock().nowMillis() - (shared.clock().lowestMillis() - time.untilMillis());
+        long dueMillis = Math.max(window.afterMillis(), Math.min(sentMillis, window.byMillis()));
+        return new Turn(dueMillis, cut, Optional.of(window.cut()));
+    }
+
+    /** For a time of the job's own clock that lies in a gap. */
+    Turn turnAt(long millis, RecordWindow gap, long knownNanos) {
+        LookupTime time = LookupTime.at(shared.clock().nowMillis() - (nowMillis() - millis), false);
+        TableCut cut = cutByStamps(time.onClockAheadBy(aheadMillis()).untilMillis(), gap, knownNanos);
+        return new Turn(millis, cut.orElse(gap.cut()));
+    }
+
+    /** It lacks the tables whose copies have not come to the end of the gap. */
+    private TableCut cutByStamps(long millis, RecordWindow window, long knownNanos) {
         TableCut guess = TableCut.NONE;
         for (TableCopy<?, ?> copy : all) {
             if (copy.covers(window.cut(), knownNanos)) {
                 guess = guess.orElse(copy.cutAt(millis, Optional.empty()));
             }
         }
-        TableCut cut = guess.earlierOf(window.cut()).laterOf(window.cutBefore()).onlyTablesOf(guess);
-        long sentMillis = shared.order().clock().nowMillis() - (shared.clock().lowestMillis() - time.untilMillis());
-        long dueMillis = Math.max(window.afterMillis(), Math.min(sentMillis, window.byMillis()));
-        return new Turn(dueMillis, cut, Optional.of(window.cut()));
+        return guess.earlierOf(window.cut()).laterOf(window.cutBefore()).onlyTablesOf(guess);
     }
 
     long aheadMillis() {

@@ -5,8 +5,11 @@ import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.ticks.Tick;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Goes through the ticks from some time on, and finds each change of the broadcast tables. It bisects over those in which nothing changes. */
@@ -55,8 +58,23 @@ public final class CutChanges {
         return isWhole.test(tick.cut()) && !known.includes(tick.cut());
     }
 
+    /** Ticks that are written together can change places, so the last one without a change may be on the next page. */
     private void onFound(TickSearch.Found near) {
-        for (Tick tick : near.ticks()) {
+        page = near.page();
+        if (page < order.ticks().lastPage()) {
+            order.ticks().page(page + 1, following -> take(near.ticks(), following));
+        } else {
+            take(near.ticks(), List.of());
+        }
+    }
+
+    private void take(List<Tick> near, List<Tick> following) {
+        long lastMillis = near.stream().mapToLong(Tick::askedMillis).max().orElse(WatermarkRule.NONE);
+        List<Tick> ticks = Stream.concat(near.stream(), following.stream())
+                .filter(tick -> tick.askedMillis() >= fromMillis && tick.askedMillis() <= lastMillis)
+                .sorted(Comparator.comparingLong(Tick::askedMillis))
+                .toList();
+        for (Tick tick : ticks) {
             if (isNews(tick)) {
                 TableCut cut = tick.cut().laterOf(known);
                 found.add(new RecordWindow(unchangedMillis, tick.answeredMillis(), false, known, cut));
@@ -66,7 +84,6 @@ public final class CutChanges {
                 unchangedMillis = Math.max(unchangedMillis, tick.askedMillis());
             }
         }
-        page = near.page();
         hasEnded = found.isEmpty();
         isSearching = false;
         order.wake().run();

@@ -32,10 +32,11 @@ class PackedStepsTest {
     @Test
     void storedStepsStayReadable() {
         assertThat(HexFormat.of().formatHex(((PackedSteps) PackedSteps.of(OF_EVERY_KIND)).bytes()))
-                .isEqualTo("06ffffffffffffffffff01ffffffffffffffffff010100f6ffffffffffffffff01ebffffffffffffffff01001f010900130d0b0a06707269"
-+ "6365731309011102001d11010200000090be800c0018010102d40400000204010101000101010802c8010002020021010900130d0b0a"
-+ "067072696365731309011102001d1902ac020100000067d354e2010100ecffffffffffffffff01e6ffffffffffffffff01000a0109"
-+ "00130000dfe0ce5700");
+                .isEqualTo(
+                        "06ffffffffffffffffff01ffffffffffffffffff010100f6ffffffffffffffff01ebffffffffffffffff01001f010900130d0b0a06707269"
+                                + "6365731309011102001d11010200000090be800c0018010102d40400000204010101000101010802c8010002020021010900130d0b0a"
+                                + "067072696365731309011102001d1902ac020100000067d354e2010100ecffffffffffffffff01e6ffffffffffffffff01000a0109"
+                                + "00130000dfe0ce5700");
     }
 
     @Test
