@@ -54,9 +54,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - **A possible wrong answer**, once in [an outside test of b666ecbda](../runs/outside-check-of-0.3.md). Two workers' clocks were 12 s behind, and all nodes were killed, which left a gap of 16 s. 18 of 5,952 events then saw a broadcast row from up to 1.6 s later, although their timestamps were right. Two further tries did not repeat it. `StampRule.timeInGap` is the suspect.
 - In the same test, on an overloaded machine, ten lookups at level 3 saw a row from 0.46 to 0.56 s later where the ticks showed no gap. That was not traced.
 
-## A lookup behind `keyBy`, a function and `joinAsOf`, with allowed lateness
-The check of twins says "BROADCAST_LOOKUP misses a change" in the undisturbed twin of a recipe with the steps `REKEY, PASS, JOIN_AS_OF, BROADCAST_LOOKUP`, allowed lateness and a busy table. It does so at 755f0dbef too. Ordinary seeds seldom draw that. To see it, have `Trait.firstSteps` give `REKEY, PASS`, and run `simulate --job TWINS --trait LOOKUP_OF_A_BUSY_TABLE` with the seeds 1 and 2. It failed in 3 of 30 such seeds. The checker expects a late record to wait for the watermark that it met in its own partition, and the lookup saw an earlier table than that. Nobody has found out which of the two is wrong.
-
 ## From the outside tests of 6e393418f and its fixes
 - Two storms with 66 and 70 partitions had thousands of events that passed overdue timers, five that missed a change of a join's row, and 96 later broadcast rows. They fit SX2, RD2 and RD1, and were not traced.
 - `WatermarkEmitter.send` pauses after every round in shared logs, so WD2 may begin sooner there. Each range of a shared log fetches a large record by itself. A new leader may release borrowed spares for good.

@@ -17,7 +17,7 @@ import java.util.function.Function;
  * <em>ahead</em> of the range would, and stays its key's alone until the range has caught up with it.
  */
 final class KeyFloors<T> {
-    private static final int MAX_KEYS = Integer.getInteger("keys", 4096); // TEMP
+    private static final int MAX_KEYS = 4096;
 
     record Lead<T>(Slice slice, T floor) {}
 
