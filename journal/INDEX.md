@@ -148,6 +148,7 @@
 - [A join asks whether to go by timestamps or by arrival](decisions/stamps-or-arrival.md)
 - [State in memory: pages that know their bounds, and the journal's own bytes as the recent layer](decisions/state-in-memory.md)
 - [Steering a copy by why events wait](decisions/steering-a-copy.md)
+- [Steps are packed, and joined on a fixed grid](decisions/steps-on-a-grid.md)
 - [Knowing the store, and outlasting a lost journal](decisions/store-identity.md)
 - [Riding out an outage of the store](decisions/store-outages.md)
 - [Switches that are off by default](decisions/switches-that-are-off.md)
@@ -910,6 +911,7 @@
 - [TW5. A deposed leader crashed on its successor's checkpoints](bugs/bug-TW5-deposed-leader-takes-another-range.md)
 - [TW6. After a growth, timing decided which events are late](bugs/bug-TW6-lateness-after-a-growth.md)
 - [TW7. After a move, a lookup behind a `join` sees later rows](bugs/bug-TW7-lookup-behind-a-join-that-starts-late.md)
+- [TWL1. The twins expected a late record to wait where it must not](bugs/bug-TWL1-the-twins-made-a-late-record-wait.md)
 - [TX1. A broadcast lookup behind a `join` forgot a slow clock](bugs/bug-TX1-a-lookup-behind-a-join-forgets-a-slow-clock.md)
 - [TX2. After an election, a broadcast lookup forgot a slow clock](bugs/bug-TX2-an-election-excuses-a-slow-clock.md)
 - [TX3. Once a broadcast table had been compacted, a short restart stopped the job](bugs/bug-TX3-an-old-gap-stops-a-restart.md)

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.adapters.kafka.JobTopicSettings;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Flow;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
