@@ -148,6 +148,7 @@
 - [A join asks whether to go by timestamps or by arrival](decisions/stamps-or-arrival.md)
 - [State in memory: pages that know their bounds, and the journal's own bytes as the recent layer](decisions/state-in-memory.md)
 - [Steering a copy by why events wait](decisions/steering-a-copy.md)
+- [Steps are packed, and joined on a fixed grid](decisions/steps-on-a-grid.md)
 - [Knowing the store, and outlasting a lost journal](decisions/store-identity.md)
 - [Riding out an outage of the store](decisions/store-outages.md)
 - [Switches that are off by default](decisions/switches-that-are-off.md)
@@ -638,6 +639,7 @@
 - [O4. Results that were only held back count as in doubt](bugs/bug-O4-held-results-count-as-in-doubt.md)
 - [OD1. `resume-output` also took in workers that were about to go on by themselves](bugs/bug-OD1-order-takes-in-harmless-doubts.md)
 - [OD10. Moves give windows that wait for a blocked partition later broadcast rows](bugs/bug-OD10-moves-blur-the-steps-of-waiting-windows.md)
+- [OD10b. Timers that wait for over six minutes can see later broadcast rows](bugs/bug-OD10b-a-long-wait-blurs-the-steps.md)
 - [OD1b. A table behind a `keyBy` keeps a stale row for good](bugs/bug-OD1b-a-rekeyed-table-keeps-a-stale-row.md)
 - [OD1c. A join of two tables, or a ranking of one, keeps a stale row for good](bugs/bug-OD1c-table-operators-keep-a-stale-row.md)
 - [OD2. A grown table keeps a stale row if one of its writers has not heard of the growth](bugs/bug-OD2-two-writers-leave-a-stale-row.md)
@@ -913,6 +915,7 @@
 - [TW5. A deposed leader crashed on its successor's checkpoints](bugs/bug-TW5-deposed-leader-takes-another-range.md)
 - [TW6. After a growth, timing decided which events are late](bugs/bug-TW6-lateness-after-a-growth.md)
 - [TW7. After a move, a lookup behind a `join` sees later rows](bugs/bug-TW7-lookup-behind-a-join-that-starts-late.md)
+- [TWL1. The twins expected a late record to wait where it must not](bugs/bug-TWL1-the-twins-made-a-late-record-wait.md)
 - [TX1. A broadcast lookup behind a `join` forgot a slow clock](bugs/bug-TX1-a-lookup-behind-a-join-forgets-a-slow-clock.md)
 - [TX2. After an election, a broadcast lookup forgot a slow clock](bugs/bug-TX2-an-election-excuses-a-slow-clock.md)
 - [TX3. Once a broadcast table had been compacted, a short restart stopped the job](bugs/bug-TX3-an-old-gap-stops-a-restart.md)

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.adapters.kafka.JobTopicSettings;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Flow;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
@@ -77,12 +76,7 @@ class LargeBroadcastChangesTest {
 
     @Test
     void alsoWithOneThatChangesAHundredTimesASecond() {
-        long seconds = secondsBehindInAWideJob(1);
-
-        KnownBug.expectFailure(
-                "WD2",
-                "seconds behind",
-                () -> assertThat(seconds).as("seconds behind").isLessThan(2));
+        assertThat(secondsBehindInAWideJob(1)).as("seconds behind").isLessThan(2);
     }
 
     /** A job that is down for a weekend needs the rows of that weekend. */

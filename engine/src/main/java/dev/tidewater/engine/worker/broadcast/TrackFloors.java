@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -21,11 +22,13 @@ import java.util.function.Function;
 final class TrackFloors {
     private final Slice slice;
     private final boolean hasJoin;
+    private final BooleanSupplier marksKeysAhead;
     private final KeyFloors<Turn> any;
     private final Map<Track, KeyFloors<Turn>> others = new LinkedHashMap<>();
 
     /** @param partitions how many the range's topic has. A track from before it grew may have keys that belong elsewhere now */
-    TrackFloors(TurnFloors stored, Slice slice, int partitions, boolean hasJoin) {
+    TrackFloors(TurnFloors stored, Slice slice, int partitions, boolean hasJoin, BooleanSupplier marksKeysAhead) {
+        this.marksKeysAhead = marksKeysAhead;
         this.hasJoin = hasJoin;
         this.slice = slice;
         this.any = new KeyFloors<>(stored.ofAll(), Turn::raisedTo);
@@ -138,7 +141,8 @@ final class TrackFloors {
         if (inDetail) {
             floors.hashesByFloor().forEach((turn, hashes) -> leads.add(new Lead(slice, turn, track, hashes, false)));
         }
-        floors.aheadByFloor().forEach((turn, hashes) -> leads.add(new Lead(slice, turn, track, hashes, true)));
+        boolean isMarked = marksKeysAhead.getAsBoolean();
+        floors.aheadByFloor().forEach((turn, hashes) -> leads.add(new Lead(slice, turn, track, hashes, isMarked)));
     }
 
     private KeyFloors<Turn> floorsOf(Track track) {
