@@ -128,6 +128,23 @@ class StaleDiskIT {
         assertThat(readAll()).isEqualTo(acknowledged);
     }
 
+    /** The second broker has long been missed, so it does not have to wait for that at its start. */
+    @Test
+    void alsoIfKafkaIsSlowToMissThatLeader() throws Exception {
+        behind.kill();
+        awaitInSync(1, 3);
+        send(1);
+        whole.kill();
+        stale.kill();
+
+        behind.launch("--give-up=1", "--set=broker.session.timeout.ms=18000");
+        whole.launch("--give-up=1", "--set=broker.session.timeout.ms=18000");
+
+        awaitInSync(2, 3);
+        send(1);
+        assertThat(readAll()).isEqualTo(acknowledged);
+    }
+
     @Test
     void aLastLeaderWhoseLogWasDeletedByHandCopiesItBeforeItLeads() throws Exception {
         Path listed = stale.file("log/replication-offset-checkpoint");
