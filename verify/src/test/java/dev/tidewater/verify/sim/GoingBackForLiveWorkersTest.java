@@ -26,16 +26,37 @@ class GoingBackForLiveWorkersTest extends StagedCounts {
 
     @Test
     void aNewLeaderGivesTheWorkersTimeToFindIt() {
-        cluster.kafka().empty(Cluster.TOPICS.journal());
-        pass(10);
-        Runnable resume = cluster.workers().getFirst().loop().pause();
-        restart(cluster.controllers());
+        Runnable resume = pauseTheWorkerAndReplaceTheLeader();
         RemedyAnswer first = firstAnswerToGoingBack();
         resume.run();
 
         assertThat(first.kind()).as(first.text()).isEqualTo(RemedyAnswer.Kind.REFUSED);
         assertThat(first.text()).contains("may still run");
         replaceAndCountOne();
+    }
+
+    /** The orders go on after the worker has woken, so they replace the journal. None may go back. */
+    @Test
+    void alsoIfOrdersOverlap() {
+        Runnable resume = pauseTheWorkerAndReplaceTheLeader();
+        List<RemedyAnswer> answers = new ArrayList<>();
+        for (int tries = 0; tries < 1_000 && answers.isEmpty(); tries++) {
+            askToGoBack(answers, () -> {});
+            world.timeline().runFor(100 * MILLIS);
+        }
+        resume.run();
+        for (int tries = 0; tries < 100; tries++) {
+            askToGoBack(answers, () -> {});
+            world.timeline().runFor(100 * MILLIS);
+        }
+
+        assertThat(answers.getFirst().kind()).isEqualTo(RemedyAnswer.Kind.REFUSED);
+        assertThat(answers.getFirst().text()).contains("may still run");
+        assertThat(answers)
+                .filteredOn(answer -> answer.kind() == RemedyAnswer.Kind.APPLIED)
+                .isNotEmpty()
+                .allMatch(answer -> answer.text().contains("Nothing is lost"));
+        countOne();
     }
 
     @Test
@@ -63,6 +84,14 @@ class GoingBackForLiveWorkersTest extends StagedCounts {
         assertThat(counts()).containsExactly(1L, 2L, 3L, 3L, 4L);
     }
 
+    private Runnable pauseTheWorkerAndReplaceTheLeader() {
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        pass(10);
+        Runnable resume = cluster.workers().getFirst().loop().pause();
+        restart(cluster.controllers());
+        return resume;
+    }
+
     private Runnable pauseUntilItIsBeingFenced() {
         cluster.ensureWorkers(2);
         pass(5);
@@ -85,23 +114,32 @@ class GoingBackForLiveWorkersTest extends StagedCounts {
         AtomicBoolean isAsking = new AtomicBoolean();
         for (int tries = 0; tries < 100_000 && answers.isEmpty(); tries++) {
             if (!isAsking.getAndSet(true)) {
-                operator.client().remedy(new Remedy.ReplaceJournal(true), true, result -> {
-                    isAsking.set(false);
-                    if (result instanceof Result.Ok<RemedyAnswer>(RemedyAnswer answer)
-                            && !answer.text().contains("is still the one")) {
-                        answers.add(answer);
-                    }
-                });
+                askToGoBack(answers, () -> isAsking.set(false));
             }
             world.timeline().runFor(MILLIS);
         }
         return answers.getFirst();
     }
 
+    /** Keeps the answer unless the leader knows of no loss. */
+    private void askToGoBack(List<RemedyAnswer> answers, Runnable then) {
+        operator.client().remedy(new Remedy.ReplaceJournal(true), true, result -> {
+            then.run();
+            if (result instanceof Result.Ok<RemedyAnswer>(RemedyAnswer answer)
+                    && !answer.text().contains("is still the one")) {
+                answers.add(answer);
+            }
+        });
+    }
+
     private void replaceAndCountOne() {
         pass(30);
         RemedyAnswer answer = order(new Remedy.ReplaceJournal(false));
         assertThat(answer.kind()).as(answer.text()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        countOne();
+    }
+
+    private void countOne() {
         pass(30);
         count(1);
         pass(10);

@@ -44,12 +44,17 @@ class PulsesTest extends StagedFleet {
     @Test
     void aWorkerWithTroubleReportsWithEveryBeat() {
         var _ = cluster.kafka().takeOffline(Cluster.TOPICS.journal());
-        world.timeline().runFor(SECONDS);
-        heard.clear();
-        world.timeline().runFor(900 * MILLIS);
 
-        assertThat(heard).noneMatch(message -> message instanceof Message.Pulse pulse && isAtWork(pulse));
-        assertThat(count(Message.Heartbeat.class)).isGreaterThanOrEqualTo(3L * WORKERS);
+        assertEveryBeatIsSoonAReport();
+    }
+
+    @Test
+    void alsoIfAllBrokersHang() {
+        cluster.kafka().broker(0).pause();
+        cluster.kafka().broker(1).pause();
+        cluster.kafka().broker(2).pause();
+
+        assertEveryBeatIsSoonAReport();
     }
 
     @Test
@@ -73,6 +78,15 @@ class PulsesTest extends StagedFleet {
         assertThat(takeLongestWaitMillis())
                 .isLessThan(Settings.DEFAULTS.failureTimeout().toMillis());
         assertEveryEventIsAnswered();
+    }
+
+    private void assertEveryBeatIsSoonAReport() {
+        world.timeline().runFor(SECONDS);
+        heard.clear();
+        world.timeline().runFor(900 * MILLIS);
+
+        assertThat(heard).noneMatch(message -> message instanceof Message.Pulse pulse && isAtWork(pulse));
+        assertThat(count(Message.Heartbeat.class)).isGreaterThanOrEqualTo(3L * WORKERS);
     }
 
     private boolean isAtWork(Message.Pulse pulse) {
