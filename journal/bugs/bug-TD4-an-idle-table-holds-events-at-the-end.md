@@ -8,4 +8,6 @@
 
 **Fix.** At its end, a table with `idleAfter` gets the watermark that it would have had when the job was created. That time is in the control log, so every owner finds the same. A stream's `idleAfter` still has no effect, since it would close windows.
 
-**Test.** `EndedTablesTest.aTableThatMayGoIdleHoldsNoEventBackAtTheLatestOffsets`.
+Our first fix made that time a ceiling too, so a table whose rows lie in the future held events back. A test of the fix found that, as FK3.
+
+**Test.** `EndedTablesTest.aTableThatMayGoIdleHoldsNoEventBackAtTheLatestOffsets` and `itsOwnRowsStillTakeItFurther`.

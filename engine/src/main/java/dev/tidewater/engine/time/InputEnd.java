@@ -7,8 +7,10 @@ import java.util.Optional;
  *
  * @param lastWatermark empty if the job ends at offsets alone, and so closes only the windows that the records themselves close
  * @param dropsLaterEvents whether an event whose time is above that watermark is passed over
+ * @param watermarkAtOffset what the watermark rises to at that offset, unless it is higher
  */
-public record InputEnd(long offset, Optional<Long> lastWatermark, boolean dropsLaterEvents) {
+public record InputEnd(
+        long offset, Optional<Long> lastWatermark, boolean dropsLaterEvents, Optional<Long> watermarkAtOffset) {
     boolean drops(long eventMillis) {
         return dropsLaterEvents && lastWatermark.isPresent() && eventMillis > lastWatermark.get();
     }
@@ -18,6 +20,6 @@ public record InputEnd(long offset, Optional<Long> lastWatermark, boolean dropsL
     }
 
     long watermarkAt(long readOffset) {
-        return readOffset >= offset ? lastWatermark.orElse(WatermarkRule.NONE) : WatermarkRule.NONE;
+        return readOffset >= offset ? watermarkAtOffset.orElse(WatermarkRule.NONE) : WatermarkRule.NONE;
     }
 }

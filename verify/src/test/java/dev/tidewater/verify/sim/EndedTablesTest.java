@@ -160,6 +160,33 @@ class EndedTablesTest {
     }
 
     @Test
+    void itsOwnRowsStillTakeItFurther() {
+        Pipeline pipeline = new Pipeline();
+        EventTime<String> ahead = EventTime.<String>of(Long::parseLong, Duration.ZERO)
+                .allowingFutureTimes()
+                .lateTo("late");
+        pipeline.from(Job.reading(USES, Codecs.STRING, Codecs.STRING).eventTime(ahead))
+                .byKey()
+                .joinAsOf(
+                        "named",
+                        pipeline.table(Job.reading(QUIET, Codecs.STRING, Codecs.STRING)
+                                .eventTime(ahead.idleAfter(Duration.ofSeconds(5)))),
+                        (_, row) -> row.isPresent() ? "joined" : "alone")
+                .to(ROWS);
+        job = pipeline.job();
+        long laterMillis = world.timeline().wallMillis() + 30_000;
+        for (long millis : List.of(laterMillis, laterMillis + 2_000)) {
+            send(QUIET, "bob", "" + millis);
+            send(USES, "bob", "" + (millis + 1_000));
+        }
+
+        create(Map.of());
+
+        assertThat(run()).contains(ENDED);
+        assertThat(rows).containsExactly("joined");
+    }
+
+    @Test
     void aJobThatHasLostResultsEndsOnlyOnceThatIsAccepted() {
         job = Job.reading(USES, Codecs.STRING, Codecs.STRING).writing(ROWS).process((key, use, context) -> {
             if (use.equals(blockingUse)) {

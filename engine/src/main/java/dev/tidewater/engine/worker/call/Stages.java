@@ -289,7 +289,8 @@ public final class Stages {
                 .endingAt(layout.until()
                         .map(until -> new InputEnd(
                                 until.endsOf(stage.input()).get(index),
-                                until.lastWatermarkOf(job, stage, layout.createdMillis()),
-                                !Until.needsEveryRow(job, stage))));
+                                until.lastWatermark(),
+                                !Until.needsEveryRow(job, stage),
+                                until.lastWatermarkOf(job, stage, layout.createdMillis()))));
     }
 }
