@@ -90,7 +90,6 @@ public final class InputTime {
                                 Math.max(timers.earliestAfterInput(), WatermarkRule.NONE + 1) - 1)));
             }
         }
-        Stages stages = taskContext.stages();
         this.passed = clock != null && taskContext.inputClocks().sendsMarks(stage) ? new PassedTime(clock) : null;
         this.areMarksSpare = !taskContext.inputClocks().sendsAwaitedMarks(stage);
         this.nextSpareNanos = loop.nanos();
