@@ -2,11 +2,13 @@ package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.engine.port.Result;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
@@ -71,6 +73,10 @@ final class BrokerViews {
         private void receive(List<Question> sent, Result<MetadataResponseData> result) {
             inFlight = false;
             if (result instanceof Result.Ok<MetadataResponseData>(MetadataResponseData view)) {
+                // So that each of many questions finds its partition at once.
+                view.topics()
+                        .forEach(topic -> topic.partitions()
+                                .sort(Comparator.comparingInt(MetadataResponsePartition::partitionIndex)));
                 int partitions = view.topics().stream()
                         .mapToInt(topic -> topic.partitions().size())
                         .sum();

@@ -131,6 +131,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public long leadMillis() {
+        return clock.leadMillis();
+    }
+
+    @Override
     public long roughnessMillis() {
         return clock.roughnessMillis();
     }

@@ -117,7 +117,11 @@ final class LeaderCheck {
     private static Optional<MetadataResponsePartition> find(Partition partition, MetadataResponseData view) {
         MetadataResponseTopic topic = view.topics().find(partition.topic());
         if (topic != null) {
-            for (MetadataResponsePartition each : topic.partitions()) {
+            List<MetadataResponsePartition> all = topic.partitions();
+            if (partition.index() < all.size() && all.get(partition.index()).partitionIndex() == partition.index()) {
+                return Optional.of(all.get(partition.index()));
+            }
+            for (MetadataResponsePartition each : all) {
                 if (each.partitionIndex() == partition.index()) {
                     return Optional.of(each);
                 }

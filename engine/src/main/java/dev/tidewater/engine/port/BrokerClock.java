@@ -15,6 +15,8 @@ public final class BrokerClock {
     /** How far this machine's clock may be from the brokers' and still be used. */
     public static final long TOLERANCE_MILLIS = 1_000;
 
+    private static final long ROUNDING_MILLIS = 5;
+
     /** The brokers' time was this at some point between two moments. */
     private record Sighting(long millis, Moment from, Moment until, boolean refuted) {
         boolean isInDoubtAt(Moment now) {
@@ -54,6 +56,15 @@ public final class BrokerClock {
     public long roughnessMillis() {
         Sighting last = sighting;
         return last == null ? 0 : last.until().leastMillisSince(last.from());
+    }
+
+    /** By how much this machine's clock is surely ahead of the brokers', even if that is little enough for it to be used. */
+    public long leadMillis() {
+        Sighting last = sighting;
+        Moment now = moment();
+        return last == null || last.isInDoubtAt(now)
+                ? 0
+                : Math.max(0, now.wallMillis() - last.millis() - now.leastMillisSince(last.from()) - ROUNDING_MILLIS);
     }
 
     /** A stamp may be as old as its round trip was long, so a slow one is better only than none, one in doubt, or one that it shows to be ahead. */

@@ -40,6 +40,11 @@ abstract class ForwardingLog implements Log {
     }
 
     @Override
+    public long leadMillis() {
+        return outer.leadMillis();
+    }
+
+    @Override
     public long roughnessMillis() {
         return outer.roughnessMillis();
     }

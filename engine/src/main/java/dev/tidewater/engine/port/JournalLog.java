@@ -26,6 +26,9 @@ public interface JournalLog {
     /** How much later than {@link #nowMillis} the brokers' time may be, since they were slow to tell it. */
     long roughnessMillis();
 
+    /** See {@link BrokerClock#leadMillis}. */
+    long leadMillis();
+
     /**
      * Appends a record once for each broker that leads part of one of a job's own topics. For each that answers, it tells how far that
      * broker's clock is from this machine's. Once most agree, it leaves out the rest. It has no effect on {@link #nowMillis}.

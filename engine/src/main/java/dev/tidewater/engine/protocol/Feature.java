@@ -30,6 +30,9 @@ public enum Feature {
      */
     LOOKUP_CUTS(3),
 
+    /** In a gap, a timer in event time sees the cut that the timestamp of the record which fires it has chosen. An older build shows it the gap's end. */
+    TIMERS_BY_STAMPS(4),
+
     /** The control log holds an operator's withdrawal of what a join is to go by. */
     WITHDRAWN_JOIN_ORDERS(3),
 

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * @param skipped the latest records and timers that operators have skipped
  * @param hotKeys the hottest first
  * @param until present if the job is to end
+ * @param gaps as in {@link Vitals}
  */
 public record JobStatus(
         @Field(1) String job,
@@ -41,7 +42,8 @@ public record JobStatus(
         @Field(12) List<CallSite> skipped,
         @Field(220) Optional<FeatureStatus> features,
         @Field(1040) List<Vitals.HotKey> hotKeys,
-        @Field(1200) Optional<Until> until) {
+        @Field(1200) Optional<Until> until,
+        @Field(1422) List<Gap> gaps) {
 
     /** All of the job's, with or without an owner. */
     public List<RangeStatus> ranges() {
@@ -78,7 +80,8 @@ public record JobStatus(
                 skipped,
                 features,
                 hotKeys,
-                until);
+                until,
+                gaps);
     }
 
     /** Of all stages together. */

@@ -13,6 +13,7 @@ import java.util.List;
  * @param latency from a record's timestamp until the outputs of its commit were published; estimated from a sample
  * @param rejects the first few
  * @param stages those that did anything
+ * @param gaps for each topic, the latest that its ranges have lately gone through
  */
 public record Vitals(
         @Field(1) long eventsPerSecond,
@@ -21,7 +22,8 @@ public record Vitals(
         @Field(4) Histogram.Counts latency,
         @Field(5) List<HotKey> hotKeys,
         @Field(6) List<Reject> rejects,
-        @Field(490) List<OfStage> stages) {
+        @Field(490) List<OfStage> stages,
+        @Field(1421) List<Gap> gaps) {
 
     /** A longer key is cut to this length. */
     public static final int MAX_KEY_BYTES = 64;

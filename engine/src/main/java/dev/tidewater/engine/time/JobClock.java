@@ -27,6 +27,7 @@ public final class JobClock implements TimeOfDay {
     private final LongSupplier brokersMillis;
     private final BooleanSupplier knowsBrokersTime;
     private final LongSupplier roughnessMillis;
+    private final LongSupplier leadMillis;
     private final boolean isUsed;
 
     /** When the latest poll that was answered began. */
@@ -43,6 +44,7 @@ public final class JobClock implements TimeOfDay {
     /**
      * @param knowsBrokersTime until then, the brokers' time is only this machine's
      * @param roughnessMillis how much later the brokers' time may really be
+     * @param leadMillis see {@link BrokerClock#leadMillis}
      * @param isUsed whether anything fires, expires or goes idle by this clock. If not, there are no polls
      */
     public JobClock(
@@ -50,7 +52,9 @@ public final class JobClock implements TimeOfDay {
             LongSupplier brokersMillis,
             BooleanSupplier knowsBrokersTime,
             LongSupplier roughnessMillis,
+            LongSupplier leadMillis,
             boolean isUsed) {
+        this.leadMillis = leadMillis;
         this.isUsed = isUsed;
         this.roughnessMillis = roughnessMillis;
         this.loop = loop;
@@ -118,7 +122,9 @@ public final class JobClock implements TimeOfDay {
     @Override
     public long lowestMillis() {
         long own = loop.wallMillis();
-        return awaitsPoll() && !haveAgreed ? 0 : Math.min(Math.min(own, brokersMillis.getAsLong()), secondOpinion(own));
+        return awaitsPoll() && !haveAgreed
+                ? 0
+                : Math.min(Math.min(own - leadMillis.getAsLong(), brokersMillis.getAsLong()), secondOpinion(own));
     }
 
     boolean isUsed() {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.time;
 
+import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 
 /**
@@ -10,16 +11,34 @@ import dev.tidewater.engine.storage.checkpoint.TableCut;
  *
  * @param afterMillis Kafka had not acknowledged the record by this time. It is {@link WatermarkRule#NONE} if nothing is known
  * @param byMillis Kafka had the record at this time
- * @param isGap whether nobody saw the record arrive, or the tables as they were then, to within {@link SourceTime#PROMPT_MILLIS}
+ * @param isGap whether nobody {@linkplain #isWatched watched} the record arrive, or the tables as they were then
  * @param cutBefore has only changes that Kafka had before it acknowledged the record
  * @param cut has every change that Kafka had acknowledged when it took the record. Outside a gap it has none from after the window
  * @param troubleMillis if the window is from ticks, when a controller had last found that Kafka did not answer; or {@link WatermarkRule#NONE}
+ * @param isWide whether a node watched, but Kafka answered so slowly that the cut may be over {@link #WIDE_MILLIS} younger than the record
  */
 public record RecordWindow(
-        long afterMillis, long byMillis, boolean isGap, TableCut cutBefore, TableCut cut, long troubleMillis) {
+        long afterMillis,
+        long byMillis,
+        boolean isGap,
+        TableCut cutBefore,
+        TableCut cut,
+        long troubleMillis,
+        boolean isWide) {
+    /** Clocks are trusted only so far, so a timestamp cannot say more than a window that is no wider. */
+    public static final long WIDE_MILLIS = BrokerClock.TOLERANCE_MILLIS;
+
+    /** No node that watches leaves longer between two rounds of questions. */
+    private static final long BETWEEN_ROUNDS_MILLIS = 300;
+
+    /** Whether a node watched all through a window, given that it spent so much of it waiting for Kafka's answers. */
+    public static boolean isWatched(long widthMillis, long waitedMillis) {
+        return widthMillis <= Math.max(SourceTime.PROMPT_MILLIS, waitedMillis + BETWEEN_ROUNDS_MILLIS);
+    }
+
     /** As a range has seen it by itself. */
     public RecordWindow(long afterMillis, long byMillis, boolean isGap, TableCut cutBefore, TableCut cut) {
-        this(afterMillis, byMillis, isGap, cutBefore, cut, WatermarkRule.NONE);
+        this(afterMillis, byMillis, isGap, cutBefore, cut, WatermarkRule.NONE, false);
     }
 
     /**
@@ -31,6 +50,12 @@ public record RecordWindow(
         return whole.equals(cut)
                 ? this
                 : new RecordWindow(
-                        afterMillis, byMillis, true, isGap ? cutBefore : cut.orElse(cutBefore), whole, troubleMillis);
+                        afterMillis,
+                        byMillis,
+                        true,
+                        isGap ? cutBefore : cut.orElse(cutBefore),
+                        whole,
+                        troubleMillis,
+                        false);
     }
 }

@@ -82,7 +82,12 @@ final class HeartbeatBuilder {
 
     Report forHeartbeat() {
         Report report = report(
-                taskContext.latencyLog().sampler().takeVitals(behindMillis()),
+                taskContext
+                        .latencyLog()
+                        .sampler()
+                        .takeVitals(
+                                behindMillis(),
+                                taskContext.stages().order().gaps().recent()),
                 fallbacks.take(),
                 checkups.take(),
                 taskContext

@@ -12,6 +12,7 @@ import dev.tidewater.engine.worker.task.TaskContext;
 import dev.tidewater.engine.worker.ticks.ClockFollower;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides when a term's ranges confirm the ends of their partitions for the joins. A round ends in marks to every partition of
@@ -43,6 +44,7 @@ final class ProgressRounds {
     private final ControllerLink link;
     private final JobIdleness idleness;
     private final ClockFollower follower;
+    private final BooleanSupplier isGrowthUnwatched = this::isGrowthUnwatched;
     private long nextFollowNanos = Long.MIN_VALUE;
     private long wishNanos;
     private long announcedNanos;
@@ -88,6 +90,7 @@ final class ProgressRounds {
         }
         isRoundOwed = !isIdle(now);
         followTicksIfUntold(now);
+        context.stages().order().standIn().tickWhile(isGrowthUnwatched);
         scheduleRound(Math.max(now + CLOCK_STEP_NANOS, lastRoundNanos + pauseNanos), now);
     }
 
@@ -109,6 +112,16 @@ final class ProgressRounds {
             nextFollowNanos = now + IDLE_ROUND_NANOS;
             follower.catchUp();
         }
+    }
+
+    private boolean isGrowthUnwatched() {
+        return !link.hearsLeader()
+                && ranges.stream()
+                        .anyMatch(range -> range.whileOpen()
+                                                .map(open -> open.tables().progress())
+                                                .orElse(null)
+                                        instanceof ConfirmedEnds ends
+                                && ends.watchesAGrowth(context.inputs().layout()));
     }
 
     private boolean isIdle(long now) {

@@ -159,6 +159,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 ports.log()::nowMillis,
                 () -> committer.counted() > 0,
                 ports.log()::roughnessMillis,
+                ports.log()::leadMillis,
                 JobClock.isUsedBy(job));
         byte[] probe = JournalRecord.FORMAT.encode(new JournalRecord.Probe());
         ClockPoll clockPoll = new ClockPoll(

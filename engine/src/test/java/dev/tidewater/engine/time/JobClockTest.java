@@ -34,6 +34,7 @@ class JobClockTest {
             () -> START + elapsedMillis + (knowsBrokersTime ? brokersSkew : ownSkew),
             () -> knowsBrokersTime,
             () -> roughnessMillis,
+            () -> 0,
             false);
 
     @ParameterizedTest

@@ -86,6 +86,7 @@ final class StatusReport {
                 .limit(MAX_HOT_KEYS)
                 .map(StatusReport::hotKey)
                 .forEach(text::append);
+        status.gaps().orElse(List.of()).forEach(gap -> text.append("Gap: " + gap.describe() + "\n"));
         status.features().ifPresent(features -> text.append(levels(features)));
         text.append("Kafka %s, HTTP %s, controller %s\n\n"
                 .formatted(status.bootstrap(), status.http(), status.controller()));

@@ -1,6 +1,7 @@
 package dev.tidewater.node.document;
 
 import dev.tidewater.engine.keyspace.PreloadOffsets;
+import dev.tidewater.engine.protocol.Gap;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.PastPlan;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
  * @param unowned the ranges that no worker has now
  * @param hotKeys the hottest first; absent from a node of a release that named none
  * @param ending present if the job was started with {@code --until}
+ * @param gaps for each topic, the latest that a range has gone through in the last 15 minutes; absent from a node of a release that named none
  */
 public record Status(
         String job,
@@ -45,7 +47,8 @@ public record Status(
         List<Range> unowned,
         Optional<Features> features,
         Optional<List<HotKey>> hotKeys,
-        Optional<Ending> ending) {
+        Optional<Ending> ending,
+        Optional<List<Gap>> gaps) {
 
     private static final Comparator<Worker> W2_BEFORE_W10 =
             Comparator.comparingInt((Worker worker) -> worker.id().length()).thenComparing(Worker::id);
@@ -80,7 +83,8 @@ public record Status(
                         .map(hot ->
                                 new HotKey(Vitals.textOf(hot.key()), hot.range().toString(), hot.eventsPerSecond()))
                         .toList()),
-                Ending.of(status));
+                Ending.of(status),
+                Optional.of(status.gaps()));
     }
 
     public List<Worker> workersAndSpares() {
@@ -120,7 +124,8 @@ public record Status(
                 unowned,
                 features,
                 hotKeys,
-                ending);
+                ending,
+                gaps);
     }
 
     private static String lowerCase(Enum<?> value) {

@@ -92,7 +92,8 @@ class WaitForAPlanTest {
                 List.of(),
                 Optional.empty(),
                 List.of(),
-                Optional.empty());
+                Optional.empty(),
+                List.of());
         return Status.of(status, 0, "kafka:9092", "http://host:0");
     }
 

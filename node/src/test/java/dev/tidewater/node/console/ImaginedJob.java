@@ -129,7 +129,8 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
                 List.of(),
                 Optional.empty(),
                 List.of(),
-                Optional.empty());
+                Optional.empty(),
+                List.of());
     }
 
     private List<Observation.Sample> seconds(long nowSeconds, long count) {

@@ -90,7 +90,8 @@ class StageProgressTest {
                                 List.of(),
                                 Optional.empty(),
                                 List.of(),
-                                Optional.empty()),
+                                Optional.empty(),
+                                List.of()),
                         NOW)
                 .getLast();
     }

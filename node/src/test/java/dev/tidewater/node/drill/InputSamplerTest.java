@@ -75,6 +75,7 @@ class InputSamplerTest {
                 List.of(CallSite.ofRecord("clicks", new Partition("clicks", 0), 3)),
                 Optional.empty(),
                 List.of(),
-                Optional.empty());
+                Optional.empty(),
+                List.of());
     }
 }

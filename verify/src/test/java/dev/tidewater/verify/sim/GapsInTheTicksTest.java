@@ -34,7 +34,6 @@ import org.junit.jupiter.api.Test;
 /** There must be no gap while a node watches the input, and in a gap sound clocks must get the rows of their time. */
 class GapsInTheTicksTest {
     private static final String LATER = "results with a later price";
-    private static final String MISSED = "results that missed a change";
 
     @Test
     void windowsHaveTheirPricesAfterTheWorkerWasAway() {
@@ -45,7 +44,7 @@ class GapsInTheTicksTest {
     void alsoAfterAFullStop() {
         List<Priced> wrong = windowsAfterAStopOf(Cluster::machines);
 
-        KnownBug.expectFailure("AU1", LATER, () -> assertNone(wrong));
+        assertNone(wrong);
     }
 
     @Test
@@ -57,7 +56,7 @@ class GapsInTheTicksTest {
     void norAfterAFullStop() {
         List<Priced> wrong = slowAnswersAfterAStopOf(Cluster::machines);
 
-        KnownBug.expectFailure("AU2", MISSED, () -> assertNone(wrong));
+        assertNone(wrong);
     }
 
     @Test
@@ -81,7 +80,7 @@ class GapsInTheTicksTest {
     void norIfOnlyTheWorkerRuns() {
         List<Priced> wrong = slowEventsInAGrowth(true);
 
-        KnownBug.expectFailure("AU4", MISSED, () -> assertNone(wrong));
+        assertNone(wrong);
     }
 
     @Test
@@ -94,7 +93,7 @@ class GapsInTheTicksTest {
         List<Priced> wrong =
                 windowsInABacklog(job -> job.world.weather().slowness().moveBrokersAway(110 * MILLIS));
 
-        KnownBug.expectFailure("OS1", LATER, () -> assertNone(wrong));
+        assertNone(wrong);
     }
 
     @Test
@@ -107,7 +106,7 @@ class GapsInTheTicksTest {
                     .after(25 * SECONDS, job.world.weather().slowness().throttle(hosts, 300 * MILLIS));
         });
 
-        KnownBug.expectFailure("OS2", LATER, () -> assertNone(wrong));
+        assertNone(wrong);
     }
 
     @Test
@@ -122,7 +121,7 @@ class GapsInTheTicksTest {
                             && job.nowMillis() < untilMillis));
         });
 
-        KnownBug.expectFailure("OS3", LATER, () -> assertNone(wrong));
+        assertNone(wrong);
     }
 
     @Test
@@ -134,7 +133,7 @@ class GapsInTheTicksTest {
     void alsoIfItsWorkersClockIsALittleFast() {
         List<String> problems = problemsOfAJoinAfterAFullStop(700);
 
-        KnownBug.expectFailure("KB3", "order-join", () -> assertThat(problems).isEmpty());
+        assertThat(problems).isEmpty();
     }
 
     @Test

@@ -124,20 +124,22 @@ class TicksTest extends StagedPrices {
     }
 
     @Test
-    void aJobWhoseTicksAreOutOfReachCatchesUpAndSaysSo() {
+    void aBacklogWhoseTicksAreOfflineWaitsAndSaysSo() {
         Runnable mend = cluster.kafka().takeOffline(Cluster.TOPICS.ticks());
         during(Outage.FAILOVER, () -> {
             use("key");
             price("key", "2");
             use("key");
         });
-        assertThat(laterResults()).containsExactly(1L, 2L);
-        assertThat(problems()).singleElement().asString().contains(Cluster.TOPICS.ticks());
+        assertThat(laterResults()).isEmpty();
+        assertThat(problems())
+                .anyMatch(problem -> problem.contains("waits until it can read topic " + Cluster.TOPICS.ticks()));
+        assertThat(problems()).anyMatch(problem -> problem.contains("cannot record the order"));
 
         mend.run();
         pass(20);
 
-        assertThat(problems()).isEmpty();
+        assertHealthyWith(1L, 2L);
     }
 
     /** The worker cannot tell the jump from a suspension, in which it would have missed the event's arrival. */

@@ -37,7 +37,7 @@ final class SizeHistory {
     SizeHistory(LeaderContext context) {
         this.state = context.state();
         this.loop = context.ports().loop();
-        this.clock = new JobClock(loop, context.ports().log()::nowMillis, () -> true, () -> 0, false);
+        this.clock = new JobClock(loop, context.ports().log()::nowMillis, () -> true, () -> 0, () -> 0, false);
     }
 
     /** Only one who has seen the clocks agree can tell which of them jumps. */

@@ -226,7 +226,8 @@ public final class StatusBuilder {
                 state.remedies().skipped(),
                 Optional.of(features.get()),
                 trends.hotKeys(),
-                state.layout().until());
+                state.layout().until(),
+                trends.gaps());
     }
 
     private JobStatus.Stage stageOf(int number) {

@@ -3,6 +3,7 @@ package dev.tidewater.engine.controller.status;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.Gap;
 import dev.tidewater.engine.protocol.Histogram;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Observation;
@@ -94,6 +95,13 @@ final class Trends {
                 .filter(hot -> seen.add(Map.entry(hot.range().partition(), Arrays.toString(hot.key()))))
                 .limit(HOT_KEYS_SHOWN)
                 .toList();
+    }
+
+    List<Gap> gaps() {
+        Map<String, Gap> byTopic = new TreeMap<>();
+        latest.values()
+                .forEach(heard -> heard.vitals().gaps().forEach(gap -> byTopic.merge(gap.topic(), gap, Gap::orLater)));
+        return List.copyOf(byTopic.values());
     }
 
     private void takeSample() {

@@ -18,8 +18,11 @@ import dev.tidewater.engine.protocol.problem.KafkaProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.ticks.AnswerTimes;
 import dev.tidewater.engine.time.ticks.EndPoller;
 import dev.tidewater.engine.time.ticks.Tick;
+import dev.tidewater.engine.time.ticks.TickRounds;
+import dev.tidewater.engine.time.ticks.TickWriter;
 import dev.tidewater.engine.time.ticks.TopicEnds;
 import java.time.Duration;
 import java.util.List;
@@ -59,7 +62,7 @@ public final class Ticker {
     private final TickClock clock;
     private final TickWriter writer;
     private final Map<String, EndPoller> inputs = new TreeMap<>();
-    private final List<EndPoller> tables;
+    private final TickRounds rounds;
 
     /** The inputs with event time. */
     private final Set<String> timed = new TreeSet<>();
@@ -67,15 +70,10 @@ public final class Ticker {
     /** By topic and by its number of partitions, the ends that came with the last denial that it had more. */
     private final Map<String, TreeMap<Integer, TopicEnds>> denied = new TreeMap<>();
 
-    /** See {@link Tick#writer}. */
-    private final long life;
-
-    private long ticks;
     private List<JobTopology.Input> logged = List.of();
     private String instance = "";
     private Recall recall = Recall.DONE;
-    private boolean wasAnswered = true;
-    private long troubleMillis;
+
     private boolean isAskingBrokers;
     private boolean hasLevel;
     private boolean isRunning;
@@ -83,22 +81,24 @@ public final class Ticker {
     public Ticker(
             Ports ports, Settings settings, Topics topics, Job job, RpcEndpoint exchange, List<Address> controllers) {
         this.ports = ports;
-        this.life = ports.random().nextLong();
+
         this.topics = topics;
         this.exchange = exchange;
         this.controllers = controllers;
         this.writesTicks = Topics.hasTicks(job);
         this.clock = new TickClock(ports.loop(), exchange, settings, controllers);
         this.writer = new TickWriter(ports, new Partition(topics.ticks(), 0));
+        AnswerTimes times = new AnswerTimes(ports);
         for (Stage<?, ?> stage : job.stages()) {
             if (!stage.isInternal() && stage.eventTime() != null) {
                 timed.add(stage.input());
             }
             if (!stage.isInternal() && (writesTicks || stage.eventTime() != null)) {
-                inputs.put(stage.input(), new EndPoller(ports, stage.input()));
+                inputs.put(stage.input(), new EndPoller(ports, times, stage.input()));
             }
         }
-        this.tables = EndPoller.ofTablesOf(job, ports);
+        this.rounds = new TickRounds(
+                ports, ports.random().nextLong(), inputs.values(), EndPoller.ofTablesOf(job, ports, times), writer);
     }
 
     /** Says that its controller leads from now on. Returns the clock that the workers are to follow. */
@@ -160,16 +160,12 @@ public final class Ticker {
             askBrokersIfUnset();
         }
         Optional<TickClock.Reading> asked = clock.read().filter(_ -> writesTicks && recall == Recall.DONE);
-        // In the other order a change could fall behind the cut, and the record that followed it still before the
-        // inputs' ends.
-        EndPoller.pollAll(
-                inputs.values(),
-                ends -> EndPoller.pollCut(tables, cut -> {
-                    ends.forEach(this::noteDenial);
-                    logged.forEach(this::offerCuts);
-                    asked.ifPresent(reading -> write(reading, ends, cut));
-                    ports.loop().schedule(Math.max(0, dueNanos - ports.loop().nanos()), this::tick);
-                }));
+        rounds.poll((ends, cut) -> {
+            ends.forEach(this::noteDenial);
+            logged.forEach(this::offerCuts);
+            asked.ifPresent(reading -> write(reading, ends, cut));
+            ports.loop().schedule(Math.max(0, dueNanos - ports.loop().nanos()), this::tick);
+        });
     }
 
     /** A reset may lower a cut that is logged, and this controller must not then raise it again. */
@@ -223,7 +219,7 @@ public final class Ticker {
         isAskingBrokers = true;
         writer.readLast(
                 last -> askBrokers(
-                        last.orElseGet(() -> new Tick(instance, 0, 0, List.of(), TableCut.NONE, 0, 0, 0, 0))),
+                        last.orElseGet(() -> new Tick(instance, 0, 0, List.of(), TableCut.NONE, 0, 0, 0, 0, 0))),
                 () -> isAskingBrokers = false);
     }
 
@@ -243,26 +239,8 @@ public final class Ticker {
     }
 
     private void write(TickClock.Reading asked, List<TopicEnds> ends, TableCut cut) {
-        Optional<TickClock.Reading> now = clock.read();
-        if (now.isEmpty()) {
-            return;
-        }
-        long askedMillis = asked.earliestMillis() - ProgressClock.TOLERANCE_MILLIS;
-        long answeredMillis = now.get().latestMillis() + ProgressClock.TOLERANCE_MILLIS;
-        // One poll goes unanswered whenever this controller is paused, which is no outage of Kafka.
-        boolean isAnswered = ends.stream().allMatch(topic -> topic.unconfirmed().isEmpty());
-        troubleMillis = isAnswered || wasAnswered ? troubleMillis : answeredMillis;
-        wasAnswered = isAnswered;
-        long clockAheadMillis = now.get().earliestMillis() - latestTimeOfDay();
-        writer.write(new Tick(
-                instance, askedMillis, answeredMillis, ends, cut, clockAheadMillis, troubleMillis, life, ++ticks));
-    }
-
-    /** After a suspension both the clock and what is known of the brokers' time are behind, and only the machine's own time of day shows it. */
-    private long latestTimeOfDay() {
-        long brokersMillis = ports.log().nowMillis();
-        return ports.log().isTimeInDoubt()
-                ? Math.max(brokersMillis, ports.loop().wallMillis())
-                : brokersMillis;
+        clock.read()
+                .ifPresent(now -> rounds.write(
+                        instance, asked.earliestMillis(), now.earliestMillis(), now.latestMillis(), ends, cut));
     }
 }

@@ -229,6 +229,11 @@ public class MemoryLog implements Log {
 
     /** It has no clock but the loop's. */
     @Override
+    public long leadMillis() {
+        return 0;
+    }
+
+    @Override
     public long roughnessMillis() {
         return 0;
     }

@@ -14,6 +14,7 @@ public enum KafkaProblem implements ProblemCode {
     KAFKA_SLOW,
     KAFKA_THROTTLED,
     KAFKA_UNAVAILABLE,
+    TICKS_UNREAD,
     TICKS_UNWRITTEN,
     TOPIC_SETTINGS_UNSAFE,
 }

@@ -11,8 +11,8 @@ import java.util.Optional;
  * @param dueMillis every record with an earlier cut had reached Kafka by this time of the {@link dev.tidewater.engine.time.ProgressClock}.
  *     It never falls from one record of a key to the next
  * @param cut a table that it lacks is looked at by timestamps
- * @param upTo present if nobody saw the record arrive. The cut is then the least that the call sees, and this is the most. A timer in
- *     event time sees the most, since no timestamp says when its watermark came
+ * @param upTo present if nobody saw the record arrive. The cut is then the least that the call sees, and this is the most. Below
+ *     {@link dev.tidewater.engine.protocol.Feature#TIMERS_BY_STAMPS}, a timer in event time sees the most
  */
 public record Turn(
         @Field(1) long dueMillis,
@@ -30,6 +30,11 @@ public record Turn(
     /** The latest version that a call may see of the tables in its cut. */
     public TableCut latestCut() {
         return upTo.isEmpty() ? cut : cut.laterOf(upTo.get()).onlyTablesOf(cut);
+    }
+
+    /** As if the timestamp that chose its cut were known to be right. */
+    public Turn withoutDoubt() {
+        return upTo.isEmpty() ? this : new Turn(dueMillis, cut);
     }
 
     /** Whether its calls see, or may see, a change that the other's do not. */

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 
 /**
  * Finds the confirmed ends of one topic, and then has the brokers deny that it has grown. It follows the topic by its name, through a growth
- * or a new id. No broker holds a poll up for long: what does not answer in time is left out, as {@link PollStep} describes.
+ * or a new id. It waits for a slow Kafka, but what is out of reach is left out, as {@link PollStep} describes.
  */
 public final class EndPoller {
     private static final Position NEVER_ANSWERED = new Position(TopicId.UNKNOWN, TopicEnds.UNKNOWN, 0);
@@ -33,6 +33,7 @@ public final class EndPoller {
     }
 
     private final Ports ports;
+    private final AnswerTimes times;
     private final String topic;
     private final PollStep.Question description = new PollStep.Question();
     private final PollStep.Question denial = new PollStep.Question();
@@ -43,17 +44,19 @@ public final class EndPoller {
     private long polls;
     private long lastDeniedPoll;
     private int leastPartitions;
+    private long waitedMillis;
 
-    public EndPoller(Ports ports, String topic) {
+    public EndPoller(Ports ports, AnswerTimes times, String topic) {
         this.ports = ports;
+        this.times = times;
         this.topic = topic;
     }
 
-    public static List<EndPoller> ofTablesOf(Job job, Ports ports) {
+    public static List<EndPoller> ofTablesOf(Job job, Ports ports, AnswerTimes times) {
         return job.broadcastTables().stream()
                 .map(BroadcastTable::topic)
                 .distinct()
-                .map(topic -> new EndPoller(ports, topic))
+                .map(topic -> new EndPoller(ports, times, topic))
                 .toList();
     }
 
@@ -85,6 +88,11 @@ public final class EndPoller {
                         .toList())));
     }
 
+    /** How long Kafka's answers kept the last polls waiting, which ran side by side. */
+    public static long waitedMillis(Collection<EndPoller> pollers) {
+        return pollers.stream().mapToLong(poller -> poller.waitedMillis).reduce(0, Math::max);
+    }
+
     /** The topic is known to have this many, which may be more than the last poll has ends for. */
     public int leastPartitions() {
         return leastPartitions;
@@ -97,15 +105,19 @@ public final class EndPoller {
         }
         isPolling = true;
         polls++;
+        waitedMillis = 0;
         Consumer<Optional<TopicEnds>> finish = ends -> {
             isPolling = false;
             then.accept(ends);
         };
         if (needsDescription) {
-            new PollStep(ports.loop())
+            new PollStep(ports.loop(), times)
                     .<Log.TopicInfo>ask(
                             description, answer -> ports.log().describeTopic(topic, answer), this::onDescription)
-                    .then(() -> confirmEnds(finish));
+                    .then(millis -> {
+                        waitedMillis += millis;
+                        confirmEnds(finish);
+                    });
         } else {
             confirmEnds(finish);
         }
@@ -133,7 +145,7 @@ public final class EndPoller {
         // A late description may change the fields while this poll goes on.
         TopicId id = topicId;
         List<PartitionEnd> asked = List.copyOf(partitions);
-        PollStep step = new PollStep(ports.loop());
+        PollStep step = new PollStep(ports.loop(), times);
         for (int index = 0; index < asked.size(); index++) {
             PartitionEnd end = asked.get(index);
             Partition partition = new Partition(topic, index, id);
@@ -147,7 +159,8 @@ public final class EndPoller {
                 }
             });
         }
-        step.then(() -> {
+        step.then(millis -> {
+            waitedMillis += millis;
             if (asked.isEmpty()) {
                 then.accept(Optional.empty());
             } else {
@@ -166,7 +179,7 @@ public final class EndPoller {
                 .boxed()
                 .toList();
         Partition firstNew = new Partition(topic, asked.size());
-        new PollStep(ports.loop())
+        new PollStep(ports.loop(), times)
                 .<Boolean>ask(denial, answer -> ports.log().exists(firstNew, answer), result -> {
                     if (result instanceof Result.Ok<Boolean>(Boolean exists)) {
                         lastDeniedPoll = exists ? lastDeniedPoll : poll;
@@ -176,7 +189,10 @@ public final class EndPoller {
                         }
                     }
                 })
-                .then(() -> then.accept(
-                        Optional.of(new TopicEnds(topic, id, offsets, epochs, unconfirmed, lastDeniedPoll == poll))));
+                .then(millis -> {
+                    waitedMillis += millis;
+                    then.accept(Optional.of(
+                            new TopicEnds(topic, id, offsets, epochs, unconfirmed, lastDeniedPoll == poll)));
+                });
     }
 }

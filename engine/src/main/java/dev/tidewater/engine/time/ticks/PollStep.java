@@ -2,18 +2,19 @@ package dev.tidewater.engine.time.ticks;
 
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.time.SourceTime;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Questions to Kafka that are asked together. The step ends when they have been answered, or when waiting longer would put the
- * partitions that have answered in a gap. A question that is still open from an earlier step is not asked again. One that failed last
+ * Questions to Kafka that are asked together. The step ends when they have been answered, or when the {@link AnswerTimes} show that the rest
+ * are out of reach. A question that is still open from an earlier step is not asked again. One that failed last
  * time is asked but not waited for. So a broker that hangs delays one step, and has one question open at most.
  */
 final class PollStep {
-    private static final Duration PATIENCE = Duration.ofMillis(SourceTime.PROMPT_MILLIS / 2);
+    /** A broker that lags the others of a step by more must not teach later steps to wait, which would widen the windows of all partitions. */
+    private static final long STRAGGLER_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** What outlasts a step. */
     static final class Question {
@@ -22,11 +23,14 @@ final class PollStep {
     }
 
     private final Loop loop;
+    private final AnswerTimes.Stopwatch stopwatch;
     private int awaited;
-    private @Nullable Runnable onEnd;
+    private @Nullable Long firstAnswerNanos;
+    private @Nullable LongConsumer onEnd;
 
-    PollStep(Loop loop) {
+    PollStep(Loop loop, AnswerTimes times) {
         this.loop = loop;
+        this.stopwatch = times.start();
     }
 
     /** @param onAnswer is also given an answer that comes after the step has ended */
@@ -40,6 +44,9 @@ final class PollStep {
         call.accept(result -> {
             question.isOpen = false;
             question.hasFailed = result instanceof Result.Failed;
+            if (!question.hasFailed) {
+                timeAnswer();
+            }
             onAnswer.accept(result);
             awaited -= weight;
             if (awaited == 0) {
@@ -49,17 +56,35 @@ final class PollStep {
         return this;
     }
 
-    /** Runs an action once, in a later turn of the loop. */
-    void then(Runnable action) {
+    /** Runs an action once, in a later turn of the loop. It is given the step's {@link AnswerTimes.Stopwatch#waitedMillis}. */
+    void then(LongConsumer action) {
         onEnd = action;
-        loop.schedule(awaited == 0 ? Duration.ZERO : PATIENCE, this::end);
+        loop.schedule(awaited == 0 ? 0 : Math.max(0, stopwatch.nanosLeft()), this::endIfDue);
+    }
+
+    private void timeAnswer() {
+        if (firstAnswerNanos == null) {
+            firstAnswerNanos = loop.nanos();
+        }
+        if (loop.nanos() - firstAnswerNanos <= STRAGGLER_NANOS) {
+            stopwatch.onAnswer();
+        }
+    }
+
+    private void endIfDue() {
+        long nanosLeft = awaited == 0 ? 0 : stopwatch.nanosLeft();
+        if (nanosLeft > 0) {
+            loop.schedule(nanosLeft, this::endIfDue);
+        } else {
+            end();
+        }
     }
 
     private void end() {
-        Runnable action = onEnd;
+        LongConsumer action = onEnd;
         onEnd = null;
         if (action != null) {
-            action.run();
+            action.accept(stopwatch.waitedMillis());
         }
     }
 }

@@ -22,8 +22,9 @@ import java.util.Optional;
  * @param cut the ends of the broadcast tables, which were asked for only when those of the inputs had been found
  * @param clockAheadMillis by how much that clock was ahead of the brokers' time of day. Where that has changed since, the clock may have leapt
  * @param troubleMillis when its controller last found that Kafka did not answer for some input; or 0
- * @param writer is drawn by chance for each life of a controller, and is 0 if it is not known
+ * @param writer is drawn by chance for each life of a writer, and is 0 if it is not known
  * @param number rises from each of that writer's ticks to the next, which it begins only when the last is complete
+ * @param waitedMillis for how long of that its writer was awake, and waiting for Kafka's answers
  * @param appendedMillis its timestamp in Kafka, once it has been read from there
  */
 public record Tick(
@@ -36,6 +37,7 @@ public record Tick(
         @Field(value = 7, optional = true) long troubleMillis,
         @Field(value = 1080, optional = true) long writer,
         @Field(value = 1081, optional = true) long number,
+        @Field(value = 1420, optional = true) long waitedMillis,
         @Derived long appendedMillis) {
 
     public static final WireFormat<Tick> FORMAT = new WireFormat<>(Tick.class, 1);
@@ -52,8 +54,20 @@ public record Tick(
             long clockAheadMillis,
             long troubleMillis,
             long writer,
-            long number) {
-        this(instance, askedMillis, answeredMillis, inputs, cut, clockAheadMillis, troubleMillis, writer, number, 0);
+            long number,
+            long waitedMillis) {
+        this(
+                instance,
+                askedMillis,
+                answeredMillis,
+                inputs,
+                cut,
+                clockAheadMillis,
+                troubleMillis,
+                writer,
+                number,
+                waitedMillis,
+                0);
     }
 
     /** Empty for a record that a stranger or a later release has written. */
@@ -77,6 +91,7 @@ public record Tick(
                 troubleMillis,
                 writer,
                 number,
+                waitedMillis,
                 millis);
     }
 

@@ -6,7 +6,7 @@ import java.time.Duration;
 /** The most by which the clock of any sender to a topic has lately been seen to be wrong, in one direction. */
 final class ClockError {
     /** A sound timestamp may be another sender's, so it ends an error only if none has shown it for this long. */
-    private static final long MEMORY_MILLIS = Duration.ofMinutes(10).toMillis();
+    static final long MEMORY_MILLIS = Duration.ofMinutes(10).toMillis();
 
     private long millis;
     private long shownAtMillis;

@@ -273,8 +273,7 @@ final class PartitionTurns implements ReadListener {
     }
 
     private void rise(Pending at, Turn own) {
-        // A timer must not go by a guess, so it sees the latest of a table whose end after a gap is unknown.
-        Turn bounded = own.upTo().map(own::onlyTablesOf).orElse(own);
+        Turn bounded = cuts.forTimers(own);
         Turn next = running.followedBy(bounded.dueAt(Math.max(own.dueMillis(), running.dueMillis())));
         if (followsInheritedCut || !next.seesTheSameAs(running)) {
             followsInheritedCut = false;

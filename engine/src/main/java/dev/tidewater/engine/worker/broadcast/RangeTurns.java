@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.broadcast;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
@@ -242,7 +243,8 @@ public final class RangeTurns {
             return new Turn(floor.dueMillis(), TableCut.NONE);
         }
         Turn step = steps.turnFor(atMillis).or(steps::first).orElse(Turn.NONE);
-        return floor.raisedTo(step).onlyTablesOf(step.cut());
+        Turn turn = floor.raisedTo(step).onlyTablesOf(step.cut());
+        return shared.joins().has(Feature.TIMERS_BY_STAMPS) ? turn.withoutDoubt() : turn;
     }
 
     /** See {@link SentTurns#waitOf}. */

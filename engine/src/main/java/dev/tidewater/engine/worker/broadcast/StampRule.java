@@ -36,6 +36,7 @@ final class StampRule {
 
     private final KeyFloors<Long> seenInBackfill;
     private long reachedMillis;
+    private long suspectUntilMillis = Long.MIN_VALUE;
     private final ClockError early = new ClockError();
 
     /** The same by prompt records alone. Any other shows only the least that an error is. */
@@ -64,7 +65,7 @@ final class StampRule {
         this.reachedMillis = past.reachedMillis();
         this.early.recall(Math.max(past.earlyMillis(), past.leastEarlyMillis()), clock.nowMillis());
         this.measuredEarly.recall(past.earlyMillis(), clock.nowMillis());
-        this.skew = new SteadySkew(past.skewMillis());
+        this.skew = new SteadySkew(past.skewMillis(), clock.nowMillis());
         this.inheritedSentAfterMillis = past.sentAfterMillis();
     }
 
@@ -120,6 +121,17 @@ final class StampRule {
                 shared.timeOfDayAt(window.byMillis(), clock),
                 isPassed ? usual : joins.stamperOf(records, index, progress)));
         return LookupTime.of(source, tables.sinceMillis(), false, false, clock.highestMillis());
+    }
+
+    /**
+     * Takes note of a record that Kafka did not have yet at a time of day. Returns whether no sender's clock has lately seemed slow. A wide window
+     * shows only part of an error, so half of what a sound sender may take is enough for a suspicion.
+     */
+    boolean areSoundAfter(long stampMillis, long sentAfterMillis) {
+        if (sentAfterMillis > stampMillis + SourceTime.SENDING_MILLIS / 2) {
+            suspectUntilMillis = clock.nowMillis() + ClockError.MEMORY_MILLIS;
+        }
+        return early.millis() == 0 && clock.nowMillis() > suspectUntilMillis;
     }
 
     private SourceTime allowingForClocks(SourceTime source) {

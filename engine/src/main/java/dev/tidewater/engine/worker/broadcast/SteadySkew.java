@@ -4,8 +4,8 @@ import dev.tidewater.engine.time.SourceTime;
 import java.util.OptionalLong;
 
 /**
- * By how much the timestamps of all of a range's events lag those of its tables' changes while it keeps up. Each of those events has seen the
- * changes that were stamped up to that much after it, so a backlog that allows for it gets no later rows than calm has given.
+ * By how much the timestamps of a range's events lag those of its tables' changes while it keeps up: those of all events, or those of the slowest
+ * sender. Such events have seen the changes that were stamped up to that much after them, so a backlog that allows for it misses none.
  */
 final class SteadySkew {
     /** Sound senders and their paths differ by this much. */
@@ -17,21 +17,44 @@ final class SteadySkew {
     private final LeastDelay events = new LeastDelay();
     private long millis;
 
-    SteadySkew(long inheritedMillis) {
+    /** The lag of the slowest sender, as far as every lookup may see later rows, and when an event last showed about as much. */
+    private long slowestMillis;
+
+    private long slowestAtMillis;
+
+    SteadySkew(long inheritedMillis, long nowMillis) {
         this.millis = inheritedMillis;
+        this.slowestMillis = Math.min(inheritedMillis, SourceTime.SENDING_MILLIS);
+        this.slowestAtMillis = nowMillis;
     }
 
     long millis() {
-        return millis;
+        return Math.max(millis, slowestMillis);
     }
 
-    /** One event can lower the skew, but only many can raise it. */
+    /** One event can lower the skew of all, but only many can raise it. */
     void onPromptEvent(SourceTime event, OptionalLong tablesDelayMillis) {
         events.observe(event.stampMillis(), event.readMillis());
         if (tablesDelayMillis.isPresent()) {
             long skew = events.millis().orElseThrow() - tablesDelayMillis.getAsLong();
             long shown = skew < MIN_MILLIS || skew > MAX_MILLIS ? 0 : skew;
             millis = events.isSteady() ? shown : Math.min(millis, shown);
+        }
+        noteSlowest(event, Math.min(0, tablesDelayMillis.orElse(0)));
+    }
+
+    /** Only a stamp from before Kafka last lacked its event is surely behind. A late read alone may be this worker's own doing. */
+    private void noteSlowest(SourceTime event, long tablesDelayMillis) {
+        boolean isBehind = event.sentAfterMillis() - event.stampMillis() - tablesDelayMillis >= MIN_MILLIS;
+        long shown = isBehind
+                ? Math.min(event.readMillis() - event.stampMillis() - tablesDelayMillis, SourceTime.SENDING_MILLIS)
+                : 0;
+        if (event.readMillis() - slowestAtMillis > ClockError.MEMORY_MILLIS) {
+            slowestMillis = 0;
+        }
+        if (isBehind && shown >= slowestMillis - MIN_MILLIS) {
+            slowestMillis = Math.max(slowestMillis, shown);
+            slowestAtMillis = event.readMillis();
         }
     }
 }

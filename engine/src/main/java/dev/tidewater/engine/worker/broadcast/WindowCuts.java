@@ -2,10 +2,13 @@ package dev.tidewater.engine.worker.broadcast;
 
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
+import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.RecordWindow;
+import dev.tidewater.engine.time.SourceTime;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes a record's window into a {@link Turn}, for a range that reads one of the job's inputs. Any range may do that with a poll.
  *
- * <p>Outside a gap, that is the cut at the end of the window. In a gap, timestamps choose between the cuts at its two ends. A backfill
+ * <p>Outside a gap, that is the cut at the end of the window. If that is {@linkplain RecordWindow#isWide wide}, sound timestamps bring it nearer. In a gap, timestamps choose between the cuts at its two ends. A backfill
  * gets no cut, and so is left to the stage of the lookup. So is a table that the worker has failed to load. For any other, the range waits
  * while it cannot be read. A call with no cut would not wait for its turn, and would take its key's backlog along to a later table.
  */
@@ -38,7 +41,7 @@ final class WindowCuts {
 
     /** Whether all the records of a window have one turn. */
     static boolean isExact(RecordWindow window) {
-        return !window.isGap()
+        return (!window.isGap() && !window.isWide())
                 || (!window.cut().tables().isEmpty() && window.cut().equals(window.cutBefore()));
     }
 
@@ -68,6 +71,7 @@ final class WindowCuts {
         for (TableCopy<?, ?> copy : all) {
             if (!window.cut().names(copy.topic()) && copy.isShown() && copy.covers(knownNanos)) {
                 whole = whole.endingBy(copy.latestCut());
+                shared.order().gaps().note(copy.topic(), whole);
             }
         }
         return whole;
@@ -96,10 +100,14 @@ final class WindowCuts {
             return exactTurnOf(window);
         }
         LookupTime time = stamps.timeInGap(records, index, window, isPassed);
+        if (window.isWide() && (time.isLatest() || !doStampsFit(window, knownNanos, records.timestamps()[index]))) {
+            return exactTurnOf(window);
+        }
         if (time.isLatest()) {
             return new Turn(window.byMillis(), TableCut.NONE, Optional.of(window.cut()));
         }
-        long millis = time.onClockAheadBy(aheadMillis()).untilMillis();
+        long millis =
+                time.onClockAheadBy(aheadMillis()).untilMillis() + (window.isWide() ? SourceTime.PROMPT_MILLIS : 0);
         TableCut guess = TableCut.NONE;
         for (TableCopy<?, ?> copy : all) {
             if (copy.covers(window.cut(), knownNanos)) {
@@ -110,6 +118,28 @@ final class WindowCuts {
         long sentMillis = shared.order().clock().nowMillis() - (shared.clock().lowestMillis() - time.untilMillis());
         long dueMillis = Math.max(window.afterMillis(), Math.min(sentMillis, window.byMillis()));
         return new Turn(dueMillis, cut, Optional.of(window.cut()));
+    }
+
+    /** Whether nothing speaks against the clocks of a record's sender and of the tables' writers. */
+    private boolean doStampsFit(RecordWindow window, long knownNanos, long stampMillis) {
+        ProgressClock clock = shared.order().clock();
+        boolean doFit = stamps.areSoundAfter(stampMillis, clock.timeOfDayAt(window.afterMillis(), shared.clock()));
+        // The cut may have been found a whole round after the record.
+        long lastMillis = clock.timeOfDayAt(2 * window.byMillis() - window.afterMillis(), shared.clock());
+        for (TableCopy<?, ?> copy : all) {
+            doFit = doFit
+                    && copy.aheadMillis() == 0
+                    && copy.covers(window.cut(), knownNanos)
+                    && copy.latestChangeMillisIn(window.cut()) <= lastMillis + SourceTime.PROMPT_MILLIS;
+        }
+        return doFit;
+    }
+
+    /** For the timers that a record fires. Where they see the end of a gap, they see the latest of a table whose end is unknown. */
+    Turn forTimers(Turn ofRecord) {
+        return shared.joins().has(Feature.TIMERS_BY_STAMPS)
+                ? ofRecord.withoutDoubt()
+                : ofRecord.upTo().map(ofRecord::onlyTablesOf).orElse(ofRecord);
     }
 
     long aheadMillis() {

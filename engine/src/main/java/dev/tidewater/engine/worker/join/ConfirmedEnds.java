@@ -15,6 +15,7 @@ import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.time.ticks.AnswerTimes;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.ticks.InputOrder;
 import dev.tidewater.engine.worker.ticks.Reading;
@@ -22,6 +23,7 @@ import dev.tidewater.engine.worker.ticks.RecordWindows;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The progress of a range that reads one of the job's inputs. It has come to a time once it has reached an end of each of its sources that
@@ -30,9 +32,6 @@ import java.util.function.Supplier;
  * <p>It passes a time on only once the brokers have denied, after that time, that the topic has partitions which it does not read.
  */
 public final class ConfirmedEnds implements InputProgress {
-    /** Less than the pause between two idle rounds. */
-    private static final long STALL_MILLIS = SourceTime.SENDING_MILLIS / 2;
-
     private record Source(InputQueue input, SteppedTime ends) {}
 
     private final List<Source> sources;
@@ -43,8 +42,8 @@ public final class ConfirmedEnds implements InputProgress {
     private final RecordWindows windows;
     private final Optional<EndConfirmation> inherited;
 
-    /** When a round first found the last question open. It counts from there, so that a pause of this worker is no outage of Kafka. */
-    private long awaitedFromMillis = Long.MAX_VALUE;
+    /** It runs from when a round first found the last question open, so that a pause of this worker is no outage of Kafka. */
+    private AnswerTimes.@Nullable Stopwatch overdue;
 
     private int openQuestions;
     private boolean isOwed;
@@ -79,8 +78,12 @@ public final class ConfirmedEnds implements InputProgress {
     public void ask(Ports ports, JobTopology layout, boolean isWanted, Runnable onAnswer) {
         isOwed |= isWanted;
         InputQueue home = sources.getFirst().input();
-        awaitedFromMillis = openQuestions > 0 ? Math.min(awaitedFromMillis, clock.earliestMillis()) : Long.MAX_VALUE;
-        if (awaitedFromMillis < clock.earliestMillis() - STALL_MILLIS) {
+
+        if (openQuestions == 0) {
+            overdue = null;
+        } else if (overdue == null) {
+            overdue = order.answerTimes().start();
+        } else if (overdue.nanosLeft() < 0) {
             outages.onTrouble(timeOfDay.nowMillis());
         }
         if (openQuestions > 0 || home.isBlocked()) {
@@ -88,6 +91,7 @@ public final class ConfirmedEnds implements InputProgress {
         }
         openQuestions = sources.size();
         Reading asked = order.asking();
+        AnswerTimes.Stopwatch stopwatch = order.answerTimes().start();
         long askedMillis = asked.progressMillis();
         if (isOwed) {
             isOwed = false;
@@ -106,13 +110,22 @@ public final class ConfirmedEnds implements InputProgress {
                 if (answer instanceof Result.Ok<Position>(Position end)
                         && !each.input().hasLostItsTail(position, end.offset())) {
                     each.ends.add(end.offset(), askedMillis);
-                    windows.onConfirmed(partition, end, asked);
+                    stopwatch.onAnswer();
+                    windows.onConfirmed(partition, end, asked, stopwatch.waitedMillis());
                     onAnswer.run();
                 } else {
                     outages.onTrouble(timeOfDay.nowMillis());
                 }
             });
         }
+    }
+
+    /** Whether it has seen its input grow, and is of the first partition, so that few workers stand in for the controllers. */
+    public boolean watchesAGrowth(JobTopology layout) {
+        InputQueue home = sources.getFirst().input();
+        return windows.areRecorded()
+                && layout.source(home.range().partition()).index() == 0
+                && !home.partitionCheck().sightings().isEmpty();
     }
 
     public RecordWindows windows() {

@@ -4,6 +4,7 @@ import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.Gap;
 import dev.tidewater.engine.protocol.Histogram;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.protocol.TermFigures;
@@ -139,7 +140,7 @@ public final class Sampler {
     }
 
     /** Ends the period and returns its figures, if it has lasted long enough. */
-    public Optional<Vitals> takeVitals(long behindMillis) {
+    public Optional<Vitals> takeVitals(long behindMillis, List<Gap> gaps) {
         long now = loop.nanos();
         if (now - periodStartNanos < PERIOD_NANOS) {
             return Optional.empty();
@@ -158,7 +159,8 @@ public final class Sampler {
                 periodLatency.drain(),
                 hottest,
                 List.copyOf(periodRejects),
-                ofStages);
+                ofStages,
+                gaps);
         latency.add(vitals.latency());
         setStride(vitals.eventsPerSecond() / SAMPLES_PER_PERIOD);
         // Nor may the calm after a burst wait out the burst's last gap.

@@ -161,7 +161,7 @@ public final class InputClock implements Frontier.InputTimes {
                                 + ". Check the brokers, and that this worker can reach them all"));
             }
         }
-        return Optional.empty();
+        return past == null ? Optional.empty() : past.problem();
     }
 
     /** Says that a timer of this range waits for the clock to pass the present. */

@@ -191,6 +191,7 @@ public final class TableGate implements Gate, Hold {
 
     public Optional<Problem> problem(JobTopology layout) {
         Optional<Problem> ofJoin = join == null ? Optional.empty() : join.problem(layout, loop.nanos());
-        return turns == null ? ofJoin : ofJoin.or(() -> turns.problem(layout));
+        Optional<Problem> ofTicks = windows == null ? Optional.empty() : windows.problem();
+        return ofTicks.or(() -> ofJoin).or(() -> turns == null ? Optional.empty() : turns.problem(layout));
     }
 }

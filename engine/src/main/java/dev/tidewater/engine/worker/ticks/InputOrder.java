@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.ticks.AnswerTimes;
 import dev.tidewater.engine.time.ticks.LastTick;
 import dev.tidewater.engine.time.ticks.Tick;
 import java.util.function.LongSupplier;
@@ -21,21 +22,28 @@ public record InputOrder(
         Loop loop,
         ProgressClock clock,
         LongSupplier brokersMillis,
+        AnswerTimes answerTimes,
         TableCuts cuts,
         TickPages ticks,
         ClockFollower follower,
+        StandInTicker standIn,
+        GapLog gaps,
         CoverageSink coverage,
         Runnable wake) {
     public static InputOrder of(Ports ports, Topics topics, Job job, String instance, Runnable wake) {
         ProgressClock clock = new ProgressClock(ports.loop()::wallMillis, ports.loop()::nanos);
         Partition ticks = new Partition(topics.ticks(), 0);
+        AnswerTimes times = new AnswerTimes(ports);
         return new InputOrder(
                 ports.loop(),
                 clock,
                 ports.log()::nowMillis,
-                new TableCuts(ports, job, clock, wake),
+                times,
+                new TableCuts(ports, times, job, clock, wake),
                 new TickPages(ports, ticks, instance),
                 new ClockFollower(new LastTick(ports.log(), ticks), instance, clock),
+                new StandInTicker(ports, times, job, ticks, instance, clock),
+                new GapLog(ports.loop(), clock),
                 ports.witness(),
                 wake);
     }

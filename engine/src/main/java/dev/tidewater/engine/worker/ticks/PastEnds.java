@@ -3,7 +3,7 @@ package dev.tidewater.engine.worker.ticks;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.JobTopology;
-import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.ticks.Tick;
@@ -12,6 +12,7 @@ import dev.tidewater.engine.worker.input.InputQueue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -21,9 +22,6 @@ import java.util.TreeMap;
  * <p>It reads the ticks around the range's queued records, and only when asked. So it has about one step for each of those, at most.
  */
 public final class PastEnds {
-    private static final long PROMPT_NANOS =
-            Duration.ofMillis(SourceTime.PROMPT_MILLIS).toNanos();
-
     private final InputOrder order;
     private final TimeOfDay timeOfDay;
     private final InputQueue queue;
@@ -65,6 +63,11 @@ public final class PastEnds {
         return false;
     }
 
+    /** Present while an event waits for ticks that cannot be read. */
+    public Optional<Problem> problem() {
+        return isSearching ? order.ticks().problem() : Optional.empty();
+    }
+
     /** All that Kafka had acknowledged by this time of day lies before the range's position. */
     public long millis() {
         while (!steps.isEmpty() && steps.firstKey() <= queue.position()) {
@@ -81,7 +84,7 @@ public final class PastEnds {
 
     /** @param end the partition went at least so far when the first attempt began */
     private void search(long offset, long end, long beganNanos) {
-        boolean isLastAttempt = order.loop().nanos() - beganNanos >= PROMPT_NANOS;
+        long ageMillis = Duration.ofNanos(order.loop().nanos() - beganNanos).toMillis();
         long fromMillis = input.state().ticksCountFromMillis(partition.index(), offset);
         TickSearch.run(order.ticks(), partition, offset, Records.NO_EPOCH, fromMillis, lastPage, near -> {
             lastPage = near.page();
@@ -90,7 +93,9 @@ public final class PastEnds {
                     .mapToLong(tick -> tick.endOf(partition))
                     .max()
                     .orElse(offset);
-            if (lastEnd == offset && !isLastAttempt && !order.ticks().isOutOfReach()) {
+            if (lastEnd == offset
+                    && TickWindow.mayStillCome(ageMillis, near.ticks())
+                    && !order.ticks().isMissing()) {
                 // The last tick that lacks a record may be written only with the first that has it.
                 order.loop().schedule(Tick.INTERVAL, () -> search(offset, end, beganNanos));
                 return;

@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
@@ -67,10 +68,17 @@ public final class RecordWindows {
     }
 
     /** Says that a source's end has just been confirmed. */
-    public void onConfirmed(int partition, Position end, Reading asked) {
+    public void onConfirmed(int partition, Position end, Reading asked, long waitedMillis) {
         if (areRecorded()) {
-            of(partition).onConfirmed(end, asked);
+            of(partition).onConfirmed(end, asked, waitedMillis);
         }
+    }
+
+    /** Present while a window waits for ticks that cannot be read. */
+    public Optional<Problem> problem() {
+        return sources.stream()
+                .flatMap(source -> source.windows().problem().stream())
+                .findFirst();
     }
 
     /** Whether a call may be made for a record. If not, it sets about finding its window. */

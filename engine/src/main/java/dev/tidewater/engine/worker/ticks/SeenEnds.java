@@ -21,8 +21,9 @@ final class SeenEnds {
      * @param asked Kafka had acknowledged nothing beyond it by then. It is null for a read, which cannot show that
      * @param answered Kafka had all before it by then
      * @param poll that of the {@link TableCuts} which began next
+     * @param confirmMillis how long Kafka was then taking to confirm an end
      */
-    record End(long offset, int leaderEpoch, @Nullable Reading asked, Reading answered, long poll) {
+    record End(long offset, int leaderEpoch, @Nullable Reading asked, Reading answered, long poll, long confirmMillis) {
         boolean has(long recordOffset, int recordEpoch) {
             return TopicEnds.covers(offset, leaderEpoch, recordOffset, recordEpoch);
         }
@@ -35,7 +36,8 @@ final class SeenEnds {
         End last = ends.pollLast();
         if (last != null && last.offset() == end.offset() && last.leaderEpoch() == end.leaderEpoch()) {
             Reading asked = laterOf(last.asked(), end.asked());
-            ends.add(new End(last.offset(), last.leaderEpoch(), asked, last.answered(), last.poll()));
+            ends.add(new End(
+                    last.offset(), last.leaderEpoch(), asked, last.answered(), last.poll(), last.confirmMillis()));
             return;
         }
         if (last != null && !isReplacedBy(end)) {

@@ -4,10 +4,12 @@ import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.time.ticks.AnswerTimes;
 import dev.tidewater.engine.time.ticks.Tick;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +29,9 @@ final class SourceWindows {
             Duration.ofMillis(SourceTime.PROMPT_MILLIS).toNanos();
 
     private record Span(long fromOffset, long untilOffset, RecordWindow window) {}
+
+    /** What the range has seen itself, when it had the cut, how long it had waited for Kafka by then, and the poll that began after the record. */
+    private record OwnFinding(RecordWindow window, long cutMillis, long waitedMillis, long poll) {}
 
     private final InputOrder order;
     private final Partition partition;
@@ -48,6 +53,11 @@ final class SourceWindows {
     private long forgottenBefore = Long.MIN_VALUE;
     private long lastPage = TickSearch.FROM_THE_END;
     private boolean isSearching;
+
+    /** How long Kafka took over the last confirmation, and over the one before. */
+    private long confirmMillis;
+
+    private long earlierConfirmMillis;
 
     /** The last question to {@link #ticksAfter}, and its answer. */
     private long followedOffset = Long.MIN_VALUE;
@@ -71,13 +81,20 @@ final class SourceWindows {
         this.inheritedMillis = inheritedMillis;
     }
 
-    void onConfirmed(Position end, Reading asked) {
+    /** @param waitedMillis see {@link AnswerTimes.Stopwatch#waitedMillis} */
+    void onConfirmed(Position end, Reading asked, long waitedMillis) {
+        earlierConfirmMillis = confirmMillis;
+        confirmMillis = waitedMillis;
         forget();
         if (end.offset() <= forgottenBefore) {
             ends.onNothingNew(asked);
         } else {
             see(end.offset(), end.leaderEpoch(), asked);
         }
+    }
+
+    Optional<Problem> problem() {
+        return isSearching || followers == null ? order.ticks().problem() : Optional.empty();
     }
 
     void keepFrom(long offset) {
@@ -149,7 +166,8 @@ final class SourceWindows {
 
     private void see(long endOffset, int leaderEpoch, @Nullable Reading asked) {
         long poll = needsCuts ? order.cuts().askSoon() : NO_POLL;
-        ends.add(new SeenEnds.End(endOffset, leaderEpoch, asked, order.answered(), poll));
+        ends.add(new SeenEnds.End(
+                endOffset, leaderEpoch, asked, order.answered(), poll, Math.max(confirmMillis, earlierConfirmMillis)));
     }
 
     private void resolve(long offset, int leaderEpoch, long readUntil) {
@@ -163,16 +181,20 @@ final class SourceWindows {
                 ? end.answered()
                 : found.answered();
         Optional<Reading> lacked = offset >= forgottenBefore ? ends.lastWithout(offset, leaderEpoch) : Optional.empty();
-        RecordWindow own = ownWindow(offset, lacked, end.answered(), last, found == null ? TableCut.NONE : found.cut());
+        // It spans the confirmation that lacked the record, at most one more, and the polls of the tables.
+        long waitedMillis = 2 * end.confirmMillis() + (found == null ? 0 : found.waitedMillis());
+        TableCut cut = found == null ? TableCut.NONE : found.cut();
+        RecordWindow own = ownWindow(offset, lacked, end.answered(), last, waitedMillis, cut);
         long untilOffset = Math.min(readUntil, end.offset());
         boolean isRecent =
-                TickWindow.isPrompt(last.progressMillis(), order.clock().nowMillis());
-        if (!own.isGap() && (isRecent || missingFrom(own.cut()).isEmpty())) {
+                TickWindow.isWatched(last.progressMillis(), order.clock().nowMillis(), 0);
+        if (!own.isGap() && !own.isWide() && (isRecent || missingFrom(own.cut()).isEmpty())) {
             add(offset, untilOffset, own);
             return;
         }
         isSearching = true;
-        Runnable search = () -> search(offset, leaderEpoch, untilOffset, own, last.progressMillis(), end.poll());
+        OwnFinding finding = new OwnFinding(own, last.progressMillis(), waitedMillis, end.poll());
+        Runnable search = () -> search(offset, leaderEpoch, untilOffset, finding);
         if (own.isGap()
                 && lacked.filter(it -> last.moment().nanos() - it.moment().nanos() <= PROMPT_NANOS)
                         .isPresent()) {
@@ -184,22 +206,22 @@ final class SourceWindows {
         }
     }
 
-    private void search(long offset, int leaderEpoch, long untilOffset, RecordWindow own, long cutMillis, long poll) {
+    private void search(long offset, int leaderEpoch, long untilOffset, OwnFinding own) {
         readTicks(offset, leaderEpoch, ticks -> {
-            TableCut ownLater = needsCuts ? order.cuts().firstFrom(poll) : TableCut.NONE;
-            RecordWindow window = ticks.narrow(own, cutMillis, ownLater, needsCuts);
+            TableCut ownLater = needsCuts ? order.cuts().firstFrom(own.poll()) : TableCut.NONE;
+            RecordWindow window = ticks.narrow(own.window(), own.cutMillis(), own.waitedMillis(), ownLater, needsCuts);
             if (window.isGap()
-                    && !ticks.hasTheRecord()
-                    && !order.ticks().isOutOfReach()
-                    && TickWindow.isPrompt(own.byMillis(), order.clock().nowMillis())) {
+                    && !order.ticks().isMissing()
+                    && ticks.mayStillCome(
+                            order.clock().nowMillis() - own.window().byMillis())) {
                 // Quiet ends are not written again, so the last tick that lacks the record comes only with the first
                 // that has it.
-                order.loop()
-                        .schedule(Tick.INTERVAL, () -> search(offset, leaderEpoch, untilOffset, own, cutMillis, poll));
+                order.loop().schedule(Tick.INTERVAL, () -> search(offset, leaderEpoch, untilOffset, own));
                 return;
             }
             isSearching = false;
             order.coverage().saw(window.isGap() ? CoverageMark.RECORD_IN_A_GAP : CoverageMark.WINDOW_READ_FROM_TICKS);
+            order.gaps().note(partition.topic(), window);
             add(offset, Math.min(untilOffset, ticks.untilOffset()), window);
             order.wake().run();
         });
@@ -227,7 +249,8 @@ final class SourceWindows {
     }
 
     /** @param last when it had both the record and the cut */
-    private RecordWindow ownWindow(long offset, Optional<Reading> lacked, Reading had, Reading last, TableCut cut) {
+    private RecordWindow ownWindow(
+            long offset, Optional<Reading> lacked, Reading had, Reading last, long waitedMillis, TableCut cut) {
         long afterMillis = lacked.map(Reading::progressMillis).orElse(WatermarkRule.NONE);
         if (afterMillis == WatermarkRule.NONE && offset >= position.getAsLong()) {
             afterMillis = inheritedMillis.getAsLong();
@@ -239,10 +262,12 @@ final class SourceWindows {
             afterMillis = Math.max(afterMillis, earlier.getValue().window().afterMillis());
             cutBefore = cutBefore.laterOf(earlier.getValue().window().cutBefore());
         }
-        boolean isPrompt = TickWindow.isPrompt(afterMillis, last.progressMillis())
-                || lacked.filter(it -> !last.moment().mayBeLaterThan(it.moment(), PROMPT_NANOS))
-                        .isPresent();
-        return new RecordWindow(afterMillis, had.progressMillis(), !isPrompt, cutBefore, cut);
+        boolean isPrompt = lacked.filter(it -> !last.moment().mayBeLaterThan(it.moment(), PROMPT_NANOS))
+                .isPresent();
+        boolean isWatched = isPrompt || TickWindow.isWatched(afterMillis, last.progressMillis(), waitedMillis);
+        boolean isWide = isWatched && !isPrompt && last.progressMillis() - afterMillis > RecordWindow.WIDE_MILLIS;
+        return new RecordWindow(
+                afterMillis, had.progressMillis(), !isWatched, cutBefore, cut, WatermarkRule.NONE, isWide);
     }
 
     private void add(long offset, long untilOffset, RecordWindow window) {

@@ -6,6 +6,7 @@ import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.ticks.AnswerTimes;
 import dev.tidewater.engine.time.ticks.EndPoller;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cuts of the broadcast tables that one term has confirmed itself. It polls only when asked, and all who ask during one poll share the next.
- * It remembers earlier cuts for ranges that stand still. Nobody waits long for one, since a poll leaves out a table that does not answer.
+ * It remembers earlier cuts for ranges that stand still. A poll leaves out a table that is out of reach.
  */
 public final class TableCuts {
     /** An entry's objects, apart from its ends. */
@@ -28,8 +29,9 @@ public final class TableCuts {
      *
      * @param answered when the first of them ended
      * @param known also has, as earlier polls found them, the tables that these left out
+     * @param waitedMillis how long Kafka took to answer that poll and the one before, which whoever asked may have had to wait out
      */
-    record Found(TableCut cut, Reading answered, TableCut known) {
+    record Found(TableCut cut, Reading answered, TableCut known, long waitedMillis) {
         int bytes() {
             return BYTES_PER_ENTRY
                     + known.tables().stream()
@@ -49,14 +51,15 @@ public final class TableCuts {
     private final TreeMap<Long, Found> byMillis = new TreeMap<>();
     private int bytes;
     private long begunPolls;
+    private long lastWaitedMillis;
     private boolean isWanted;
     private boolean isBusy;
 
-    TableCuts(Ports ports, Job job, ProgressClock clock, Runnable wake) {
+    TableCuts(Ports ports, AnswerTimes times, Job job, ProgressClock clock, Runnable wake) {
         this.loop = ports.loop();
         this.clock = clock;
         this.wake = wake;
-        this.tables = EndPoller.ofTablesOf(job, ports);
+        this.tables = EndPoller.ofTablesOf(job, ports, times);
     }
 
     /** Has a poll begin after this call, and returns its number. */
@@ -113,7 +116,9 @@ public final class TableCuts {
         isWanted = false;
         long poll = ++begunPolls;
         EndPoller.pollCut(tables, cut -> {
-            remember(poll, cut);
+            long waitedMillis = EndPoller.waitedMillis(tables);
+            remember(poll, cut, lastWaitedMillis + waitedMillis);
+            lastWaitedMillis = waitedMillis;
             isBusy = false;
             if (isWanted) {
                 askSoon();
@@ -122,14 +127,14 @@ public final class TableCuts {
         });
     }
 
-    private void remember(long poll, TableCut cut) {
+    private void remember(long poll, TableCut cut, long waitedMillis) {
         Map.Entry<Long, Found> last = byPoll.lastEntry();
         if (last != null && last.getValue().cut().equals(cut)) {
             byPoll.put(poll, byPoll.pollLastEntry().getValue());
             return;
         }
         TableCut known = last == null ? cut : cut.orElse(last.getValue().known());
-        Found found = new Found(cut, new Reading(clock.nowMillis(), Moment.now(loop)), known);
+        Found found = new Found(cut, new Reading(clock.nowMillis(), Moment.now(loop)), known, waitedMillis);
         byPoll.put(poll, found);
         byMillis.put(found.answered().progressMillis(), found);
         bytes += found.bytes();

@@ -34,7 +34,7 @@ final class TableReturns {
         Stall stall = stallAt(near.page() + 1, offset, topic);
         Predicate<Tick> hasBoth = tick -> tick.cut().names(topic) && tick.has(partition, offset, leaderEpoch);
         TickSearch.findNext(pages, hasBoth, fromMillis, stall.untilPage(), far -> {
-            if (!pages.isOutOfReach()) {
+            if (!pages.isMissing()) {
                 lastStalls.put(topic, new Stall(stall.firstPage(), far.page(), offset));
             }
             Found both = new Found(

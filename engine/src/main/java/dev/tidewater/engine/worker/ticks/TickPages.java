@@ -6,6 +6,8 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.time.ticks.Tick;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,23 +16,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Reads the topic of ticks for all of a term's ranges, in pages of a fixed number of offsets. It keeps the pages that were used last.
  *
- * <p>Ticks that cannot be read never stop a job. It gives up at once if Kafka refuses, and after {@link #PATIENCE} if Kafka does not answer. From
- * then on it answers that there are none, until a question that nobody waits for has got through.
+ * <p>Ticks that exist are waited for, however long they cannot be read, since without them a backlog would get other answers. There are none if
+ * the topic is missing, or if the job may not even describe it, for then it may not write it either.
  */
 public final class TickPages {
-    private static final Logger LOG = LoggerFactory.getLogger(TickPages.class);
-
     static final int TICKS_PER_PAGE = 32;
 
-    /** Long enough for Kafka to replace a broker that died with the range's last owner. */
-    static final Duration PATIENCE = Duration.ofSeconds(12);
+    /** A shorter wait is no news. */
+    private static final long REPORT_AFTER_NANOS = Duration.ofSeconds(3).toNanos();
 
     static final int MAX_BYTES = 16 << 20;
 
@@ -39,11 +38,20 @@ public final class TickPages {
 
     private static final int MAX_LOADS = 4;
     private static final int MIN_READ_BYTES = 16 << 10;
-    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+
     private static final Log.Extent NO_TICKS = new Log.Extent(0, 0);
 
     /** @param untilOffset where it ended when it was read. The topic's last page grows */
     private record Page(List<Tick> ticks, long untilOffset, int bytes) {}
+
+    private static final class OpenCall {
+        final long sinceNanos;
+        String failure = "Kafka does not answer";
+
+        OpenCall(long sinceNanos) {
+            this.sinceNanos = sinceNanos;
+        }
+    }
 
     private final Ports ports;
     private final Partition log;
@@ -51,13 +59,13 @@ public final class TickPages {
     private final SequencedMap<Long, Page> cache = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
     private final SequencedMap<Long, List<Consumer<List<Tick>>>> wanted = new LinkedHashMap<>();
     private final List<Long> loading = new ArrayList<>();
+    private final List<OpenCall> openCalls = new ArrayList<>();
     private List<Runnable> awaitingExtent = new ArrayList<>();
     private Log.Extent extent = NO_TICKS;
     private long cachedBytes;
     private int readBytes = MIN_READ_BYTES;
     private boolean isAskingExtent;
-    private boolean hasGivenUp;
-    private long nextProbeNanos;
+    private boolean isMissing;
 
     TickPages(Ports ports, Partition log, String instance) {
         this.instance = instance;
@@ -65,8 +73,21 @@ public final class TickPages {
         this.log = log;
     }
 
-    boolean isOutOfReach() {
-        return hasGivenUp;
+    /** Whether Kafka last said that the job has no such topic. */
+    boolean isMissing() {
+        return isMissing;
+    }
+
+    /** For a range that waits for ticks. */
+    Optional<Problem> problem() {
+        return openCalls.stream()
+                .filter(call -> ports.loop().nanos() - call.sinceNanos >= REPORT_AFTER_NANOS)
+                .findFirst()
+                .map(call -> KafkaProblem.TICKS_UNREAD.of(
+                        log.topic(),
+                        ("its backlog waits until it can read topic %s, which says when each record arrived: %s."
+                                        + " Give the job's Kafka user READ on that topic, or mend its brokers")
+                                .formatted(log.topic(), call.failure)));
     }
 
     long firstPage() {
@@ -80,23 +101,16 @@ public final class TickPages {
 
     /** Finds out where the topic ends now. */
     void refresh(Runnable then) {
-        if (hasGivenUp) {
-            probeIfDue();
-            then.run();
-            return;
-        }
+
         awaitingExtent.add(then);
         askExtent();
     }
 
-    /** Answers at once if it can. What could not be read is left out. */
+    /** Answers at once if it can. What has expired or is damaged is left out. */
     void page(long number, Consumer<List<Tick>> then) {
         Page page = cache.get(number);
         if (page != null && page.untilOffset() >= endOf(number)) {
             then.accept(page.ticks());
-        } else if (hasGivenUp) {
-            probeIfDue();
-            then.accept(List.of());
         } else {
             wanted.computeIfAbsent(number, _ -> new ArrayList<>()).add(then);
             loadMore();
@@ -114,15 +128,14 @@ public final class TickPages {
         isAskingExtent = true;
         List<Runnable> covered = awaitingExtent;
         awaitingExtent = new ArrayList<>();
-        this.<Log.Extent>persist(answer -> ports.log().estimateExtent(log, answer), result -> {
-            isAskingExtent = false;
-            switch (result) {
-                case Result.Ok<Log.Extent>(Log.Extent found) -> onExtent(found);
-                case Result.Failed<Log.Extent> failed -> giveUp(failed.detail());
-            }
-            covered.forEach(Runnable::run);
-            askExtent();
-        });
+        this.<Log.Extent>persist(
+                Set.of(Result.Fault.UNAVAILABLE), answer -> ports.log().estimateExtent(log, answer), result -> {
+                    isAskingExtent = false;
+                    isMissing = result instanceof Result.Failed;
+                    onExtent(result instanceof Result.Ok<Log.Extent>(Log.Extent found) ? found : NO_TICKS);
+                    covered.forEach(Runnable::run);
+                    askExtent();
+                });
     }
 
     private void onExtent(Log.Extent found) {
@@ -132,20 +145,6 @@ public final class TickPages {
             cachedBytes = 0;
         }
         extent = found;
-    }
-
-    private void probeIfDue() {
-        if (ports.loop().nanos() < nextProbeNanos) {
-            return;
-        }
-        nextProbeNanos = Long.MAX_VALUE;
-        ports.log().estimateExtent(log, result -> {
-            nextProbeNanos = ports.loop().nanos() + PROBE_INTERVAL.toNanos();
-            if (result instanceof Result.Ok<Log.Extent>(Log.Extent found)) {
-                hasGivenUp = false;
-                onExtent(found);
-            }
-        });
     }
 
     private void loadMore() {
@@ -161,25 +160,21 @@ public final class TickPages {
 
     private void readOn(long number, Page sofar) {
         long offset = sofar.untilOffset();
-        if (hasGivenUp || offset >= endOf(number)) {
+        if (offset >= endOf(number)) {
             finish(number, sofar);
             return;
         }
-        this.<Records>persist(answer -> ports.log().read(log, offset, readBytes, answer), result -> {
+        Set<Result.Fault> passing = Set.of(Result.Fault.UNAVAILABLE, Result.Fault.DENIED);
+        this.<Records>persist(passing, answer -> ports.log().read(log, offset, readBytes, answer), result -> {
             switch (result) {
                 case Result.Ok<Records>(Records records)
                 when records.nextOffset() > offset -> readOn(number, extended(number, sofar, records));
                 // A broker that is behind has no more.
                 case Result.Ok<Records> _ -> finish(number, sofar);
-                case Result.Failed<Records> failed -> {
-                    if (failed.fault() == Result.Fault.UNAVAILABLE || failed.fault() == Result.Fault.DENIED) {
-                        giveUp(failed.detail());
-                        finish(number, sofar);
-                    } else {
-                        // These offsets have expired or are damaged, which says nothing of the other pages.
-                        Page rest = new Page(sofar.ticks(), endOf(number), sofar.bytes());
-                        refresh(() -> finish(number, rest));
-                    }
+                case Result.Failed<Records> _ -> {
+                    // These offsets have expired or are damaged, which says nothing of the other pages.
+                    Page rest = new Page(sofar.ticks(), endOf(number), sofar.bytes());
+                    refresh(() -> finish(number, rest));
                 }
             }
         });
@@ -221,35 +216,23 @@ public final class TickPages {
         return page.bytes() + 1024;
     }
 
-    private void giveUp(String why) {
-        if (!hasGivenUp && nextProbeNanos == 0) {
-            LOG.warn("Cannot read {}, so backlogs go by their timestamps until that is mended: {}", log.topic(), why);
-        }
-        hasGivenUp = true;
-        nextProbeNanos = Math.max(nextProbeNanos, ports.loop().nanos() + PROBE_INTERVAL.toNanos());
-    }
-
-    /** Repeats a call while Kafka is unavailable. It answers once, within its patience. */
-    private <T> void persist(Consumer<Consumer<Result<T>>> call, Consumer<Result<T>> then) {
-        boolean[] isOver = {false};
-        Consumer<Result<T>> once = result -> {
-            if (!isOver[0]) {
-                isOver[0] = true;
-                then.accept(result);
-            }
-        };
-        Runnable timeOut = () -> once.accept(
-                Result.failed(Result.Fault.UNAVAILABLE, "Kafka has not answered for " + PATIENCE.toSeconds() + " s"));
-        ports.loop().schedule(PATIENCE, timeOut);
+    /** Repeats a call for as long as it fails in one of some ways. */
+    private <T> void persist(Set<Result.Fault> passing, Consumer<Consumer<Result<T>>> call, Consumer<Result<T>> then) {
+        OpenCall open = new OpenCall(ports.loop().nanos());
+        openCalls.add(open);
         new Backoff(ports.loop())
                 .<Result<T>>persist(
-                        answer -> call.accept(result -> answer.accept(
-                                !isOver[0]
-                                                && !hasGivenUp
-                                                && result instanceof Result.Failed<T> failed
-                                                && failed.fault() == Result.Fault.UNAVAILABLE
-                                        ? Result.failed(failed.fault(), failed.detail())
-                                        : Result.ok(result))),
-                        once);
+                        answer -> call.accept(result -> {
+                            if (result instanceof Result.Failed<T> failed && passing.contains(failed.fault())) {
+                                open.failure = failed.detail();
+                                answer.accept(Result.failed(Result.Fault.UNAVAILABLE, failed.detail()));
+                            } else {
+                                answer.accept(Result.ok(result));
+                            }
+                        }),
+                        result -> {
+                            openCalls.remove(open);
+                            then.accept(result);
+                        });
     }
 }

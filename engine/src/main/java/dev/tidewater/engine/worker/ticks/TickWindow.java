@@ -3,7 +3,6 @@ package dev.tidewater.engine.worker.ticks;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.time.RecordWindow;
-import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.ticks.Tick;
 import java.util.List;
@@ -22,7 +21,7 @@ final class TickWindow {
     private final List<Tick> lacking;
     private final List<Tick> having;
 
-    /** Those that have it, and were answered promptly after one that lacked it was asked. */
+    /** Those that have it, and followed one that lacked it with no break in the watch. */
     private final List<Tick> prompt;
 
     /** @param clockAheadMillis see {@link Tick#clockAheadMillis}; as it is for the reader now */
@@ -36,11 +35,22 @@ final class TickWindow {
         this.having = ticks.stream()
                 .filter(tick -> tick.has(partition, offset, leaderEpoch))
                 .toList();
-        this.prompt = having.stream().filter(this::followsALackPromptly).toList();
+        this.prompt =
+                having.stream().filter(tick -> watchedWidthOf(tick) != NEVER).toList();
     }
 
-    static boolean isPrompt(long afterMillis, long millis) {
-        return millis <= afterMillis + SourceTime.PROMPT_MILLIS;
+    static boolean isWatched(long afterMillis, long millis, long waitedMillis) {
+        return afterMillis != WatermarkRule.NONE && RecordWindow.isWatched(millis - afterMillis, waitedMillis);
+    }
+
+    /** Whether a controller may still be on its way with the first tick that has a record, which arrived so long ago. That takes two rounds and an append. */
+    static boolean mayStillCome(long ageMillis, List<Tick> nearby) {
+        return RecordWindow.isWatched(
+                ageMillis, 3 * nearby.stream().mapToLong(Tick::waitedMillis).reduce(0, Math::max));
+    }
+
+    boolean mayStillCome(long ageMillis) {
+        return having.isEmpty() && mayStillCome(ageMillis, lacking);
     }
 
     boolean hasTheRecord() {
@@ -57,27 +67,35 @@ final class TickWindow {
      * range's own.
      *
      * @param ownCutMillis when the range's own cut was answered
+     * @param ownWaitedMillis how long Kafka's answers had kept it waiting by then
      * @param ownLater the first that the range's worker has found of each table since it had the record
      */
-    RecordWindow narrow(RecordWindow own, long ownCutMillis, TableCut ownLater, boolean needsCuts) {
+    RecordWindow narrow(
+            RecordWindow own, long ownCutMillis, long ownWaitedMillis, TableCut ownLater, boolean needsCuts) {
         long ticksAfter = lacking.stream().mapToLong(this::afterMillisOf).max().orElse(WatermarkRule.NONE);
         long ticksBy = having.stream().mapToLong(this::byMillisOf).min().orElse(NEVER);
         boolean doClocksAgree = Math.max(ticksAfter, own.afterMillis()) <= Math.min(ticksBy, own.byMillis());
         long after = doClocksAgree ? Math.max(own.afterMillis(), ticksAfter) : own.afterMillis();
         long by = doClocksAgree ? Math.min(own.byMillis(), ticksBy) : own.byMillis();
-        boolean isOwnPrompt = isPrompt(after, ownCutMillis);
-        boolean areTicksPrompt = !prompt.isEmpty() || (doClocksAgree && isPrompt(after, ticksBy));
+        boolean isOwnPrompt = isWatched(after, ownCutMillis, ownWaitedMillis);
+        boolean areTicksPrompt = !prompt.isEmpty() || (doClocksAgree && isWatched(after, ticksBy, 0));
         TableCut cut = own.cut();
         if (needsCuts && (areTicksPrompt || !isOwnPrompt)) {
             cut = areTicksPrompt == isOwnPrompt ? cut().earlierOf(own.cut()) : cut();
         }
+        boolean isGap = !isOwnPrompt && !areTicksPrompt;
+        long widthMillis = prompt.stream().mapToLong(this::watchedWidthOf).reduce(NEVER, Math::min);
+        if (!isGap && after != WatermarkRule.NONE) {
+            widthMillis = Math.min(widthMillis, Math.min(ownCutMillis, doClocksAgree ? ticksBy : NEVER) - after);
+        }
         RecordWindow window = new RecordWindow(
                 after,
                 by,
-                !isOwnPrompt && !areTicksPrompt,
+                isGap,
                 needsCuts ? own.cutBefore().laterOf(cutBefore()) : own.cutBefore(),
                 cut,
-                doClocksAgree ? troubleMillis(by) : WatermarkRule.NONE);
+                doClocksAgree ? troubleMillis(by) : WatermarkRule.NONE,
+                !isGap && widthMillis > RecordWindow.WIDE_MILLIS);
         return needsCuts ? window.endingBy(firstCut().earlierOf(ownLater)) : window;
     }
 
@@ -98,16 +116,20 @@ final class TickWindow {
         return Math.abs(one.clockAheadMillis() - other.clockAheadMillis());
     }
 
-    /** It goes by the time of day, which no leap has a part in. */
-    private boolean followsALackPromptly(Tick tick) {
+    /**
+     * The narrowest window that ends with a tick and was watched throughout, or {@link #NEVER}. It goes by the time of day, which no leap has a
+     * part in.
+     */
+    private long watchedWidthOf(Tick tick) {
+        long narrowest = NEVER;
         for (Tick earlier : lacking) {
             long widthMillis = (tick.answeredMillis() - tick.clockAheadMillis())
                     - (earlier.askedMillis() - earlier.clockAheadMillis());
-            if (widthMillis >= 0 && widthMillis <= SourceTime.PROMPT_MILLIS) {
-                return true;
+            if (widthMillis >= 0 && RecordWindow.isWatched(widthMillis, earlier.waitedMillis() + tick.waitedMillis())) {
+                narrowest = Math.min(narrowest, widthMillis);
             }
         }
-        return false;
+        return narrowest;
     }
 
     /** A table that the first tick left out may come from another, unless that would make its version too late. */

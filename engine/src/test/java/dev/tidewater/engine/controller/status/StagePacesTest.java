@@ -48,7 +48,7 @@ class StagePacesTest {
     }
 
     private static Vitals worker(long events, Vitals.OfStage... stages) {
-        return new Vitals(events, 0, 0, new Histogram().counts(), List.of(), List.of(), List.of(stages));
+        return new Vitals(events, 0, 0, new Histogram().counts(), List.of(), List.of(), List.of(stages), List.of());
     }
 
     private static Vitals.OfStage stage(String name, long events, long millis) {

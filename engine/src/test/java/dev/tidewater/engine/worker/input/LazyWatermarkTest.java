@@ -50,7 +50,7 @@ class LazyWatermarkTest {
         Reader(List<Event> log, EventTime<?> time) {
             this.log = log;
             this.queue = new InputQueue(RANGE, 0, null, () -> 0);
-            JobClock clock = new JobClock(new ManualLoop(), () -> 0, () -> false, () -> 0, false);
+            JobClock clock = new JobClock(new ManualLoop(), () -> 0, () -> false, () -> 0, () -> 0, false);
             BoundedLateness rule = new BoundedLateness(
                     time,
                     (records, index) -> log.get((int) records.offsets()[index]).millis(),

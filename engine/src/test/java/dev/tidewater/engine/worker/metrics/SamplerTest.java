@@ -12,6 +12,7 @@ import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.protocol.Vitals;
 import dev.tidewater.engine.wire.WireFormat;
 import dev.tidewater.engine.worker.input.InputBatch;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
@@ -79,11 +80,11 @@ class SamplerTest {
         sampler.onRejected(RANGE, batchOf("bad", 0).records(), 0, "no value");
         sampler.onSealed();
         millis += 1000;
-        assertThat(sampler.takeVitals(0).orElseThrow().rejects()).isEmpty();
+        assertThat(sampler.takeVitals(0, List.of()).orElseThrow().rejects()).isEmpty();
 
         sampler.onPublished();
         millis += 1000;
-        assertThat(sampler.takeVitals(0).orElseThrow().rejects())
+        assertThat(sampler.takeVitals(0, List.of()).orElseThrow().rejects())
                 .extracting(Vitals.Reject::reason)
                 .containsExactly("no value");
     }
@@ -119,7 +120,7 @@ class SamplerTest {
         }
         sampler.onSealed();
         sampler.onPublished();
-        return sampler.takeVitals(0).orElseThrow();
+        return sampler.takeVitals(0, List.of()).orElseThrow();
     }
 
     private static InputBatch batchOf(String key, long timestamp) {

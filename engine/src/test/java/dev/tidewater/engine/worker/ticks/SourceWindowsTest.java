@@ -10,7 +10,6 @@ import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.ticks.Tick;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -185,7 +184,7 @@ class SourceWindowsTest extends TickedJob {
 
     @ParameterizedTest
     @EnumSource(names = {"REFUSED", "DENIED"})
-    void ticksThatKafkaRefusesDelayNobodyAndCountAgainOnceItDoesNot(Result.Fault fault) {
+    void ticksThatKafkaWillNotEvenDescribeDelayNobodyAndCountAgainOnceItDoes(Result.Fault fault) {
         lead();
         sendBetweenChanges(3, 1_000);
         failing.put(TICKS, fault);
@@ -194,34 +193,25 @@ class SourceWindowsTest extends TickedJob {
         assertThat(nowMillis() - askedMillis).isLessThan(10);
 
         failing.clear();
-        pass(2_000);
-        assertThat(find(1).isGap()).isTrue();
-        pass(1);
 
-        assertWindowOf(2, 5);
+        assertWindowOf(1, 3);
     }
 
     @Test
-    void aRangeWaitsOutAnElectionForTheTicks() {
+    void aRangeWaitsForTicksThatAreOfflineAndSaysSo() {
         lead();
         sendBetweenChanges(1, 1_000);
         failing.put(TICKS, Result.Fault.UNAVAILABLE);
-        loop.schedule(Duration.ofSeconds(9), failing::clear);
+        assertThat(windows.find(0, leaderEpoch, 1)).isNull();
+        pass(10);
+        assertThat(windows.find(0, leaderEpoch, 1)).isNull();
+        pass(600_000);
+        assertThat(windows.problem()).get().asString().contains(TICKS.topic());
+
+        failing.clear();
 
         assertWindowOf(0, 1);
-    }
-
-    @Test
-    void itWaitsOnlyOnceForABrokerThatHangs() {
-        lead();
-        sendBetweenChanges(2, 1_000);
-        silent.add(TICKS);
-        long askedMillis = nowMillis();
-
-        assertThat(find(0).isGap()).isTrue();
-        assertThat(find(1).isGap()).isTrue();
-
-        assertThat(nowMillis() - askedMillis).isLessThan(TickPages.PATIENCE.toMillis() + 10);
+        assertThat(windows.problem()).isEmpty();
     }
 
     @Test
@@ -280,7 +270,7 @@ class SourceWindowsTest extends TickedJob {
 
     private void confirm() {
         Reading asked = order.asking();
-        log.confirmPosition(INPUT, end -> windows.onConfirmed(((Result.Ok<Position>) end).value(), asked));
+        log.confirmPosition(INPUT, end -> windows.onConfirmed(((Result.Ok<Position>) end).value(), asked, 0));
         pass(1);
     }
 

@@ -88,6 +88,11 @@ public final class SimLog implements Log {
     }
 
     @Override
+    public long leadMillis() {
+        return clock.leadMillis();
+    }
+
+    @Override
     public long roughnessMillis() {
         return clock.roughnessMillis();
     }

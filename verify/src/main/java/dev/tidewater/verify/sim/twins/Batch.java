@@ -189,7 +189,7 @@ final class Batch {
         boolean isDirect = !earlier.has(Step.REKEY) && !earlier.waitsForTheWatermark();
         return map(items, item -> {
             boolean isByATimer = Step.isReminder(item.text()) || earlier.has(Step::holdsEveryRecord, _ -> true);
-            RowRules.Permitted permitted = rules.forLookup(tariffs, item.cause(), isDirect, isByATimer);
+            RowRules.Permitted permitted = rules.forLookup(tariffs, item.cause(), isDirect);
             boolean hasChoice = permitted.least() < permitted.most();
             coverage.reached(hasChoice ? TwinSituation.LOOKUP_WITH_A_CHOICE : TwinSituation.LOOKUP_WITH_ONE_RIGHT_ROW);
             history.gaps().around(item.source()).ifPresent(_ -> coverage.reached(TwinSituation.LOOKUP_IN_A_GAP));

@@ -43,13 +43,10 @@ final class RowRules {
         this.gaps = history.gaps();
     }
 
-    /**
-     * @param isDirect whether the call is an event's, and no {@code keyBy} has merged partitions before it
-     * @param isByATimer whether a watermark has caused it. It then misses no change even in a gap
-     */
-    Permitted forLookup(List<Sent> changes, Cause cause, boolean isDirect, boolean isByATimer) {
+    /** @param isDirect whether the call is an event's, and no {@code keyBy} has merged partitions before it */
+    Permitted forLookup(List<Sent> changes, Cause cause, boolean isDirect) {
         Sent earliest = cause.earliest();
-        Optional<Gap> unwatched = gaps.around(earliest).filter(_ -> !isByATimer);
+        Optional<Gap> unwatched = gaps.around(earliest);
         boolean isKnownSlow = isDirect && isKnownSlowInAGap(earliest);
         long latestMillis = latestForLookup(cause.latest(), isDirect);
         return permit(
@@ -107,10 +104,9 @@ final class RowRules {
                 && !(isSound && isDirect && !recipe.traffic().growsUses())) {
             return Long.MAX_VALUE;
         }
-        // A timer sees the end of a gap, and its key keeps that.
-        boolean goesByStamps = isSound && !Trait.LOOKUP_BY_A_TIMER.isIn(recipe);
+
         return gaps.around(cause)
-                .map(gap -> goesByStamps ? cause.arrivalMillis() + SOUND_GAP_MILLIS : gap.untilMillis() + WINDOW_MILLIS)
+                .map(gap -> isSound ? cause.arrivalMillis() + SOUND_GAP_MILLIS : gap.untilMillis() + WINDOW_MILLIS)
                 .orElse(cause.arrivalMillis() + WINDOW_MILLIS);
     }
 

@@ -1,25 +1,23 @@
-package dev.tidewater.engine.controller.ticks;
+package dev.tidewater.engine.time.ticks;
 
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.time.ticks.LastTick;
-import dev.tidewater.engine.time.ticks.Tick;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends one controller's ticks. Of a series with the same ends it writes the first two and the last, so an idle job writes nothing.
+ * Appends one node's ticks. Of a series with the same ends it writes the first two and the last, so an idle job writes nothing.
  * The second shows that later records arrived after all that the first had, even if the last is never written.
  *
  * <p>It sends no tick twice, since one that came much later would be in the way of a search. A lost tick only widens a window.
  */
-final class TickWriter {
+public final class TickWriter {
     private static final int MAX_APPENDS_IN_FLIGHT = 16;
 
     /** Appends have failed since a time. */
-    record Trouble(long sinceNanos, String detail) {}
+    public record Trouble(long sinceNanos, String detail) {}
 
     private final Ports ports;
     private final Partition log;
@@ -28,7 +26,7 @@ final class TickWriter {
     private int inFlight;
     private Optional<Trouble> trouble = Optional.empty();
 
-    TickWriter(Ports ports, Partition log) {
+    public TickWriter(Ports ports, Partition log) {
         this.ports = ports;
         this.log = log;
     }
@@ -47,14 +45,14 @@ final class TickWriter {
     }
 
     /** Answers with the last tick in the topic, if that ends in one. */
-    void readLast(Consumer<Optional<Tick>> then, Runnable otherwise) {
+    public void readLast(Consumer<Optional<Tick>> then, Runnable otherwise) {
         new LastTick(ports.log(), log).readIfNew(then, detail -> {
             onFailure(detail);
             otherwise.run();
         });
     }
 
-    Optional<Trouble> trouble() {
+    public Optional<Trouble> trouble() {
         return trouble;
     }
 
