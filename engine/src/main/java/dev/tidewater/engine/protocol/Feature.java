@@ -33,6 +33,9 @@ public enum Feature {
     /** In a gap, a timer in event time sees the cut that the timestamp of the record which fires it has chosen. An older build shows it the gap's end. */
     TIMERS_BY_STAMPS(4),
 
+    /** A range records since when it has read each broadcast table. An older build would take a new table to be as old as the others. */
+    BACKFILL_BY_TABLE(4),
+
     /** The control log holds an operator's withdrawal of what a join is to go by. */
     WITHDRAWN_JOIN_ORDERS(3),
 
@@ -116,6 +119,12 @@ public enum Feature {
 
     /** A new owner asks for the briefs of the keys that its input names. An older build would drop that request. */
     BRIEFS_ON_DEMAND(4),
+
+    /** An old owner says if it gave a range up while it still waited for the saved working set. */
+    PENDING_SAVED_SETS(4),
+
+    /** A leader whose log takes no writes says so with its routes, so that clients look for its successor. */
+    DOUBTFUL_ROUTES(4),
 
     /** Workers answer scans of a state. An older build would not know the request. */
     SCANS(3),
