@@ -19,6 +19,8 @@ In a gap nobody can know when the record that fired a timer was sent. So a timer
 | the cut that the record's timestamp chooses, as in 952ee5601 | It misses a change that 9d552cb60 showed it ([TZ7](../bugs/bug-TZ7-a-timer-in-a-gap-misses-a-change.md)). | It has the rows of calm. |
 | the cut at the gap's end. Chosen, since an upgrade must make no answer worse | It misses nothing. | It has later rows, but none later than in 9d552cb60. |
 
+Feature level 4 takes the first row after all, since sound clocks and a stop are far more common ([AU1](../bugs/bug-AU1-windows-of-a-full-stop-get-later-rows.md)).
+
 The step could simply have had that cut, and been due at the gap's end. That was not built: a stage behind a `keyBy` would hold a whole gap's results in its state.
 
 ## What was not deleted

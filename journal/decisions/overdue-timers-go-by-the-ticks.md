@@ -24,7 +24,7 @@ That would fire a timer ahead of saved records. So a tick counts only if it deni
 ## What it costs
 - Such a job gets a topic of ticks, and each controller asks for its inputs' ends ten times a second. That holds even if all its timers are in event time, since a stage does not declare which kind it sets.
 - A range in a backlog waits for one read of the ticks for each 32 of them, which its worker's ranges share. We did not time that.
-- If no tick has a record, the range waits 0.4 s for one, once for all of its backlog. If the ticks cannot be read, it waits 12 s.
+- If no tick has a record, the range waits 0.4 s for one, once for all of its backlog. If the ticks cannot be read, it waits until they can.
 
 ## Wrong guesses
 - **"Two minutes of backlog will show SX3."** The simulated range asked less often than a real one, and the test needed four.

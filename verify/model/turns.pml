@@ -9,7 +9,7 @@ mtype = {
     sendSteps,          // without it: timersRow
     storeSteps,         // without it: timersRow
     storeUnsentSteps,   // without it: timersRow
-    stepsKeepGapsEnd,   // without it: timerMissesNothing
+    stepsKeepGapsEnd,   // without it: timerMissesNothing. Feature level 4 gives that up, so that sound clocks get the rows of calm
     oneRecordForBoth,   // without it: timersRow
     capByProgress,      // without it: ownRow
     capByHeld,          // without it: notLate

@@ -223,7 +223,8 @@ class SavepointsIT {
         assertThat(cluster.run("scan", "items", "--cursor=" + first.get("next")).failsInOneLine())
                 .contains("not one that this scan gave");
         assertThat(cluster.run("scan", "items", "--cursor=%").failsInOneLine()).contains("not one that this scan gave");
-        assertThatThrownBy(() -> job.scan(query("name=count&limit=0"), Optional.empty())).hasMessageContaining("from 1 to 10000");
+        assertThatThrownBy(() -> job.scan(query("name=count&limit=0"), Optional.empty()))
+                .hasMessageContaining("from 1 to 10000");
 
         assertThat(cluster.run("savepoint", "export", savepoint, "--state=sold").succeeds())
                 .hasLineCount(soldAtSavepoint.size() + 2);

@@ -63,6 +63,12 @@ public enum Feature {
      */
     TICKS(3),
 
+    /**
+     * A tick says how long its writer waited for Kafka, a worker writes ticks while its input grows with no leader, and the status names gaps.
+     * An older build would take a slow Kafka for a gap.
+     */
+    WATCHED_WINDOWS(4),
+
     /** A control log that is full of late ends moves them to the store. An older build would not look for those terms' late batches. */
     FILED_ENDS(3),
 

@@ -4,6 +4,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.protocol.Checkup;
 import dev.tidewater.engine.protocol.Demand;
 import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.Gap;
 import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
@@ -82,12 +83,7 @@ final class HeartbeatBuilder {
 
     Report forHeartbeat() {
         Report report = report(
-                taskContext
-                        .latencyLog()
-                        .sampler()
-                        .takeVitals(
-                                behindMillis(),
-                                taskContext.stages().order().gaps().recent()),
+                taskContext.latencyLog().sampler().takeVitals(behindMillis(), gaps()),
                 fallbacks.take(),
                 checkups.take(),
                 taskContext
@@ -165,6 +161,12 @@ final class HeartbeatBuilder {
     private long inTurn(long firstNanos, long secondNanos) {
         long shortNanos = termContext.settings().heartbeatInterval().toNanos();
         return Math.min(firstNanos + secondNanos, Math.max(firstNanos, secondNanos) + shortNanos);
+    }
+
+    private List<Gap> gaps() {
+        return taskContext.termContext().features().has(Feature.WATCHED_WINDOWS)
+                ? taskContext.stages().order().gaps().recent()
+                : List.of();
     }
 
     private long behindMillis() {

@@ -90,7 +90,10 @@ final class ProgressRounds {
         }
         isRoundOwed = !isIdle(now);
         followTicksIfUntold(now);
-        context.stages().order().standIn().tickWhile(isGrowthUnwatched);
+        context.stages()
+                .order()
+                .standIn()
+                .tickWhile(isGrowthUnwatched, context.inputs().layout());
         scheduleRound(Math.max(now + CLOCK_STEP_NANOS, lastRoundNanos + pauseNanos), now);
     }
 

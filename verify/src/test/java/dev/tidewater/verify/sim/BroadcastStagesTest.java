@@ -333,11 +333,45 @@ class BroadcastStagesTest {
         "KEY_BY_AND_WINDOW, GAP", "KEY_BY_AND_WINDOW, RESTART", "KEY_BY_AND_WINDOW, RESTORE",
         "WINDOW_AND_KEY_BY, GAP", "WINDOW_AND_KEY_BY, RESTART", "WINDOW_AND_KEY_BY, RESTORE"
     })
-    void norIfThatWasInAGap(Shape shape, StagedPrices.Outage outage) {
+    void norIfThatWasInAGapAndTheClockWasSlowBefore(Shape shape, StagedPrices.Outage outage) {
         Staged job = new Staged(shape);
+        job.start();
+        job.pass(30);
+        job.write(StagedCounts.INPUT, "other", "tick", 3_000);
+        job.pass(1);
+
+        closeAWindowByASlowClock(job, outage, "tick");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "WINDOW, GAP", "WINDOW, RESTART", "WINDOW, RESTORE",
+        "KEY_BY_AND_WINDOW, GAP", "KEY_BY_AND_WINDOW, RESTART", "KEY_BY_AND_WINDOW, RESTORE",
+        "WINDOW_AND_KEY_BY, GAP", "WINDOW_AND_KEY_BY, RESTART", "WINDOW_AND_KEY_BY, RESTORE"
+    })
+    void norInAGapAtLevel3(Shape shape, StagedPrices.Outage outage) {
+        Staged job = new Staged(shape);
+        job.cluster.pinFeatureLevel(3);
         job.start();
 
         closeAWindowByASlowClock(job, outage, "tick");
+    }
+
+    /** Nothing tells a clock that has fallen behind in the gap from an event that came before the change. */
+    @ParameterizedTest
+    @CsvSource({
+        "WINDOW, GAP", "WINDOW, RESTART", "WINDOW, RESTORE",
+        "KEY_BY_AND_WINDOW, GAP", "KEY_BY_AND_WINDOW, RESTART", "KEY_BY_AND_WINDOW, RESTORE",
+        "WINDOW_AND_KEY_BY, GAP", "WINDOW_AND_KEY_BY, RESTART", "WINDOW_AND_KEY_BY, RESTORE"
+    })
+    void inAGapAWindowHasThePriceOfTheStampThatClosesIt(Shape shape, StagedPrices.Outage outage) {
+        Staged job = new Staged(shape);
+        job.start();
+
+        sendASlowStampAfterAChange(job, outage, "tick");
+
+        assertThat(job.problems()).isEmpty();
+        assertThat(job.counts()).containsExactly(1L);
     }
 
     @ParameterizedTest
@@ -348,8 +382,8 @@ class BroadcastStagesTest {
 
     /** The gap's only event raises no watermark. It is late, and its timer is due at once. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void norDoesATimerThatALateEventSetsInAGap(boolean isBehindAKeyBy) {
+    @CsvSource({"false, 3, 2", "true, 3, 2", "false, 4, 1", "true, 4, 1"})
+    void aTimerThatALateEventSetsInAGapSeesItsEndOnlyAtLevel3(boolean isBehindAKeyBy, int level, long price) {
         Pipeline pipeline = new Pipeline();
         Flow<String, String> events = pipeline.from(Job.reading(StagedCounts.INPUT, Codecs.STRING, Codecs.STRING)
                 .eventTime(EventTime.ofRecords(Duration.ZERO)));
@@ -358,6 +392,7 @@ class BroadcastStagesTest {
                 .join(StagedPrices.PRICES, _ -> "key", (_, row) -> StagedPrices.priceOf(row))
                 .to(StagedCounts.COUNTS);
         StagedPrices job = new StagedPrices(pipeline.job()) {};
+        job.cluster.pinFeatureLevel(level);
         job.start();
         job.pass(30);
         job.write(StagedCounts.INPUT, "key", "tick", -20_000);
@@ -367,7 +402,7 @@ class BroadcastStagesTest {
             job.write(StagedCounts.INPUT, "key", "0", 3_000);
         });
 
-        job.assertHealthyWith(2L);
+        job.assertHealthyWith(price);
     }
 
     private record Delaying() implements ProcessFunction<String, String, String> {
@@ -382,12 +417,16 @@ class BroadcastStagesTest {
         }
     }
 
-    private static void closeAWindowByASlowClock(Staged job, StagedPrices.Outage outage, String event) {
+    private static void sendASlowStampAfterAChange(Staged job, StagedPrices.Outage outage, String event) {
         job.during(outage, () -> {
             job.pass(20);
             job.price("key", "2");
             job.write(StagedCounts.INPUT, "key", event, 3_000);
         });
+    }
+
+    private static void closeAWindowByASlowClock(Staged job, StagedPrices.Outage outage, String event) {
+        sendASlowStampAfterAChange(job, outage, event);
 
         assertThat(job.problems()).isEmpty();
         assertThat(job.counts()).containsExactly(2L);

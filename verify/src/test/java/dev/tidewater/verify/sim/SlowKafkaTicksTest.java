@@ -6,10 +6,14 @@ import static dev.tidewater.verify.sim.StagedResults.ROWS;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Gap;
 import dev.tidewater.verify.sim.StagedLookups.Priced;
+import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,15 +50,26 @@ class SlowKafkaTicksTest {
     @Test
     void norUnderARequestQuota() {
         job.start();
-        Runnable lift = job.world
-                .weather()
-                .slowness()
-                .throttle(
-                        job.cluster.controllers().stream().map(Machine::host).collect(Collectors.toSet()),
-                        300 * MILLIS);
+        Runnable lift = throttleTheControllers();
 
         sendWhileAway(Away.WORKERS, 3_000);
         lift.run();
+
+        assertNoMissAndNoGap();
+    }
+
+    @Test
+    void norIfTheTicksMayNotBeReadForAMinute() {
+        job.start();
+        long untilMillis = job.nowMillis() + 75_000;
+        job.cluster.tap((_, ports) -> LogTap.denying(
+                ports,
+                (method, arguments) -> method.startsWith("read")
+                        && arguments[0] instanceof Partition partition
+                        && partition.topic().equals(Cluster.TOPICS.ticks())
+                        && job.nowMillis() < untilMillis));
+
+        sendWhileAway(Away.WORKERS, 3_000);
 
         assertNoMissAndNoGap();
     }
@@ -91,6 +106,21 @@ class SlowKafkaTicksTest {
     }
 
     @Test
+    void norDoTheyUnderAQuotaIfAnotherSenderIsSlow() {
+        job.start();
+        Runnable lift = throttleTheControllers();
+        job.whileTheWorkersAreAway(() -> job.rounds(20, () -> {
+            job.use("sound");
+            job.useByASlowClock("slow", 3_000);
+        }));
+        lift.run();
+        job.pass(30);
+        List<Priced> wrong = job.mispriced(43);
+
+        KnownBug.expectFailure("OS2", "results with a later price", () -> assertNone(wrong));
+    }
+
+    @Test
     void theStatusNamesTheGapOfAFullStopForAWhile() {
         job.start();
         long stoppedMillis = job.nowMillis();
@@ -105,6 +135,12 @@ class SlowKafkaTicksTest {
         assertThat(job.problems()).isEmpty();
         job.pass(16 * 60);
         assertThat(job.status().gaps()).isEmpty();
+    }
+
+    private Runnable throttleTheControllers() {
+        Set<String> hosts =
+                job.cluster.controllers().stream().map(Machine::host).collect(Collectors.toSet());
+        return job.world.weather().slowness().throttle(hosts, 300 * MILLIS);
     }
 
     /** Each event answers a change at once. */

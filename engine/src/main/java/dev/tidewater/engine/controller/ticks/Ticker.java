@@ -70,12 +70,11 @@ public final class Ticker {
     /** By topic and by its number of partitions, the ends that came with the last denial that it had more. */
     private final Map<String, TreeMap<Integer, TopicEnds>> denied = new TreeMap<>();
 
-    private List<JobTopology.Input> logged = List.of();
-    private String instance = "";
+    private JobTopology layout = new JobTopology("", List.of(), List.of());
     private Recall recall = Recall.DONE;
 
     private boolean isAskingBrokers;
-    private boolean hasLevel;
+
     private boolean isRunning;
 
     public Ticker(
@@ -112,11 +111,9 @@ public final class Ticker {
     }
 
     /** Is called again and again with what the control log says. */
-    public void follow(JobTopology layout) {
-        instance = layout.instance();
-        hasLevel = layout.has(Feature.TICKS);
-        logged = layout.inputs();
-        logged.forEach(this::forgetLoggedCuts);
+    public void follow(JobTopology logged) {
+        layout = logged;
+        layout.inputs().forEach(this::forgetLoggedCuts);
         if (!isRunning) {
             tick();
         }
@@ -149,7 +146,7 @@ public final class Ticker {
     }
 
     private void tick() {
-        isRunning = hasLevel && !inputs.isEmpty();
+        isRunning = layout.has(Feature.TICKS) && !inputs.isEmpty();
         if (!isRunning) {
             return;
         }
@@ -162,7 +159,7 @@ public final class Ticker {
         Optional<TickClock.Reading> asked = clock.read().filter(_ -> writesTicks && recall == Recall.DONE);
         rounds.poll((ends, cut) -> {
             ends.forEach(this::noteDenial);
-            logged.forEach(this::offerCuts);
+            layout.inputs().forEach(this::offerCuts);
             asked.ifPresent(reading -> write(reading, ends, cut));
             ports.loop().schedule(Math.max(0, dueNanos - ports.loop().nanos()), this::tick);
         });
@@ -183,7 +180,7 @@ public final class Ticker {
         for (TopicEnds ends : beforeGrowths(input.topic())) {
             if (ends.offsets().size() >= input.topicPartitions() && timed.contains(input.topic())) {
                 Message.GrowthSeen offer =
-                        new Message.GrowthSeen(instance, input.topic(), ends.topicId(), ends.asCut());
+                        new Message.GrowthSeen(layout.instance(), input.topic(), ends.topicId(), ends.asCut());
                 controllers.stream()
                         .filter(other -> !other.equals(exchange.address()))
                         .forEach(other -> exchange.send(other, offer));
@@ -218,8 +215,8 @@ public final class Ticker {
         }
         isAskingBrokers = true;
         writer.readLast(
-                last -> askBrokers(
-                        last.orElseGet(() -> new Tick(instance, 0, 0, List.of(), TableCut.NONE, 0, 0, 0, 0, 0))),
+                last -> askBrokers(last.orElseGet(
+                        () -> new Tick(layout.instance(), 0, 0, List.of(), TableCut.NONE, 0, 0, 0, 0, 0))),
                 () -> isAskingBrokers = false);
     }
 
@@ -241,6 +238,6 @@ public final class Ticker {
     private void write(TickClock.Reading asked, List<TopicEnds> ends, TableCut cut) {
         clock.read()
                 .ifPresent(now -> rounds.write(
-                        instance, asked.earliestMillis(), now.earliestMillis(), now.latestMillis(), ends, cut));
+                        layout, asked.earliestMillis(), now.earliestMillis(), now.latestMillis(), ends, cut));
     }
 }

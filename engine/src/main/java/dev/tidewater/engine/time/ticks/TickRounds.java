@@ -1,6 +1,8 @@
 package dev.tidewater.engine.time.ticks;
 
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.time.ProgressClock;
 import java.util.Collection;
@@ -43,7 +45,7 @@ public final class TickRounds {
      * @param latestMillis the most
      */
     public void write(
-            String instance,
+            JobTopology layout,
             long beganMillis,
             long earliestMillis,
             long latestMillis,
@@ -56,9 +58,11 @@ public final class TickRounds {
         troubleMillis = isAnswered || wasAnswered ? troubleMillis : answeredMillis;
         wasAnswered = isAnswered;
         long clockAheadMillis = earliestMillis - latestTimeOfDay();
-        long waitedMillis = EndPoller.waitedMillis(inputs) + EndPoller.waitedMillis(tables);
+        long waitedMillis = layout.has(Feature.WATCHED_WINDOWS)
+                ? EndPoller.waitedMillis(inputs) + EndPoller.waitedMillis(tables)
+                : 0;
         writer.write(new Tick(
-                instance,
+                layout.instance(),
                 askedMillis,
                 answeredMillis,
                 ends,

@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
@@ -123,7 +124,7 @@ public final class ConfirmedEnds implements InputProgress {
     /** Whether it has seen its input grow, and is of the first partition, so that few workers stand in for the controllers. */
     public boolean watchesAGrowth(JobTopology layout) {
         InputQueue home = sources.getFirst().input();
-        return windows.areRecorded()
+        return layout.has(Feature.WATCHED_WINDOWS)
                 && layout.source(home.range().partition()).index() == 0
                 && !home.partitionCheck().sightings().isEmpty();
     }

@@ -42,7 +42,7 @@ public record InputOrder(
                 new TableCuts(ports, times, job, clock, wake),
                 new TickPages(ports, ticks, instance),
                 new ClockFollower(new LastTick(ports.log(), ticks), instance, clock),
-                new StandInTicker(ports, times, job, ticks, instance, clock),
+                new StandInTicker(ports, times, job, ticks, clock),
                 new GapLog(ports.loop(), clock),
                 ports.witness(),
                 wake);

@@ -4,6 +4,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.ticks.AnswerTimes;
 import dev.tidewater.engine.time.ticks.EndPoller;
@@ -23,7 +24,7 @@ public final class StandInTicker {
     private final AnswerTimes times;
     private final Job job;
     private final Partition log;
-    private final String instance;
+
     private final ProgressClock clock;
 
     /** Null until it is first needed. */
@@ -31,17 +32,17 @@ public final class StandInTicker {
 
     private boolean isRunning;
 
-    StandInTicker(Ports ports, AnswerTimes times, Job job, Partition log, String instance, ProgressClock clock) {
+    StandInTicker(Ports ports, AnswerTimes times, Job job, Partition log, ProgressClock clock) {
         this.ports = ports;
         this.times = times;
         this.job = job;
         this.log = log;
-        this.instance = instance;
+
         this.clock = clock;
     }
 
     /** Does nothing if it is ticking already. */
-    public void tickWhile(BooleanSupplier isNeeded) {
+    public void tickWhile(BooleanSupplier isNeeded, JobTopology layout) {
         if (isRunning || !isNeeded.getAsBoolean()) {
             return;
         }
@@ -51,10 +52,10 @@ public final class StandInTicker {
         long dueNanos = ports.loop().nanos() + Tick.INTERVAL.toNanos();
         own.poll((ends, cut) -> {
             long nowMillis = clock.earliestMillis();
-            own.write(instance, beganMillis, nowMillis, nowMillis, ends, cut);
+            own.write(layout, beganMillis, nowMillis, nowMillis, ends, cut);
             ports.loop().schedule(Math.max(0, dueNanos - ports.loop().nanos()), () -> {
                 isRunning = false;
-                tickWhile(isNeeded);
+                tickWhile(isNeeded, layout);
             });
         });
     }

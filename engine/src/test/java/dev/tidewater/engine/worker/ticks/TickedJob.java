@@ -44,14 +44,20 @@ abstract class TickedJob {
     final List<Tick> written = new ArrayList<>();
     int leaderEpoch;
     int tickReads;
+    Duration confirmTime = Duration.ZERO;
 
     final MemoryLog log = new MemoryLog(loop, 1, _ -> false) {
         @Override
         public void confirmPosition(Partition partition, Consumer<Result<Position>> then) {
             questions.merge(partition, 1, Integer::sum);
             if (answers(partition, then)) {
-                confirmEnd(
+                Runnable confirm = () -> confirmEnd(
                         partition, end -> then.accept(end.map(at -> new Position(TopicId.UNKNOWN, at, leaderEpoch))));
+                if (confirmTime.isZero()) {
+                    confirm.run();
+                } else {
+                    loop.schedule(confirmTime, confirm);
+                }
             }
         }
 

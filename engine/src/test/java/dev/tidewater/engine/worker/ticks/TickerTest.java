@@ -96,6 +96,25 @@ class TickerTest extends TickedJob {
     }
 
     @Test
+    void aKafkaThatIsSlowToConfirmGetsCompleteTicks() {
+        lead();
+        confirmTime = Duration.ofMillis(222);
+        pass(2_000);
+        written.clear();
+
+        for (int i = 0; i < 100; i++) {
+            send(INPUT);
+            pass(100);
+        }
+
+        assertThat(written).hasSizeGreaterThan(20).allSatisfy(tick -> {
+            assertThat(tick.inputs()).allMatch(TopicEnds::isComplete);
+            assertThat(changesIn(tick.cut())).isZero();
+            assertThat(tick.waitedMillis()).isBetween(444L, 450L);
+        });
+    }
+
+    @Test
     void aTableThatFailsIsLeftOutOfTheCutUntilItAnswers() {
         lead();
         send(TABLE);
