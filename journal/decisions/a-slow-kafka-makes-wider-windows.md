@@ -7,6 +7,7 @@ A poll gave each of its steps 0.2 s, and any window over 0.4 s was a gap. So a K
 A gap is a time in which no node was waiting for an answer that came. Width alone does not make one.
 
 - `AnswerTimes` learns how long Kafka takes, from late answers too. A step waits twice the slowest answer of the last 10 to 20 s, and longer while a broker says that it throttles. One late answer raises that at most fourfold, so a single stall stays an outage.
+- These questions have connections of their own. Behind the node's other queries, a round of six requests took 900 ms at a round trip of 70 ms.
 - A tick says how long its writer waited. A step in which the writer was paused counts for nothing. A window is watched if those waits explain its width. A range counts the same for its own windows.
 - A watched window gives its end's cut, which misses nothing.
 - Over 1 s, the timestamp may bring that cut nearer, to 0.4 s after itself. It does so only while no sender's or table's timestamp has contradicted a window.
@@ -17,7 +18,7 @@ A gap is a time in which no node was waiting for an answer that came. Width alon
 | --- | --- |
 | No patience at all | Not built. One broker that hangs would widen the windows of every partition. |
 | Consecutive ticks of one writer prove a watch | Not built. A paused controller's ticks are consecutive too, and sound events would get the rows of the pause's end. |
-| Overlapping rounds, on connections of their own | Not built. It would narrow the windows of a distant Kafka, but spend more of a quota, and the 0.4 s would still decide. |
+| Overlapping rounds | Not built. It would narrow the windows of a distant Kafka, but spend more of a quota, and the 0.4 s would still decide. |
 | Always the window's end | Built first. With sound clocks, 17 of 19 windows got later prices at a round trip of 220 ms, and 18 of 19 under a quota, although their timestamps were right. |
 | The end, narrowed by timestamps that fit | Chosen. Those two tests have no later price. |
 

@@ -22,10 +22,12 @@ final class BrokerViews {
     private record Question(String topic, Consumer<Result<MetadataResponseData>> then) {}
 
     private final Connections connections;
+    private final Lane lane;
     private final Timers timers;
     private final Map<Endpoint, Inquiry> inquiries = new HashMap<>();
 
-    BrokerViews(Connections connections, Timers timers) {
+    BrokerViews(Connections connections, Lane lane, Timers timers) {
+        this.lane = lane;
         this.connections = connections;
         this.timers = timers;
     }
@@ -63,7 +65,7 @@ final class BrokerViews {
             List<String> topics = sent.stream().map(Question::topic).distinct().toList();
             connections.send(
                     broker,
-                    Lane.QUERY,
+                    lane,
                     MetadataRequest.Builder.forTopicNames(topics, false),
                     Connections.TIMEOUT_MILLIS,
                     MetadataResponse.class,

@@ -20,6 +20,8 @@ enum Lane {
     READ(1),
     /** Metadata, offsets and producer ids. */
     QUERY(1),
+    /** The questions by which a node sees records arrive. They go one after another, so each wait behind a query would widen its windows. */
+    WATCH(2),
     /** Trimming and growing, which wait for other brokers. */
     ADMIN(1),
     /** Fences of producers, which wait for a transaction coordinator that nothing else needs. */

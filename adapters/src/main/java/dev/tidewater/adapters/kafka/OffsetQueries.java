@@ -22,11 +22,13 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
 /** Sends ListOffsets. Its questions are timestamps, and its answers offsets. */
 final class OffsetQueries implements SharedRequests.Kind<Long, Long> {
     private final Connections connections;
+    private final Lane lane;
     private final int replicaId;
     private final IsolationLevel isolation;
 
     /** @param replicaId a consumer is told the high watermark, and Kafka's debugging tools the end of the leader's log */
-    OffsetQueries(Connections connections, int replicaId, IsolationLevel isolation) {
+    OffsetQueries(Connections connections, Lane lane, int replicaId, IsolationLevel isolation) {
+        this.lane = lane;
         this.isolation = isolation;
         this.replicaId = replicaId;
         this.connections = connections;
@@ -50,7 +52,7 @@ final class OffsetQueries implements SharedRequests.Kind<Long, Long> {
                 .setTargetTimes(List.copyOf(topics.values()));
         connections.send(
                 broker,
-                Lane.QUERY,
+                lane,
                 withReplicaId(request),
                 Connections.TIMEOUT_MILLIS,
                 ListOffsetsResponse.class,

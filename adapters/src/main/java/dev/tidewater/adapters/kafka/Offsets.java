@@ -27,18 +27,28 @@ final class Offsets {
     private final SharedRequests<Integer, Long> epochEnds;
     private final ReplicationChecks replication;
 
+    /** For {@link #confirmPosition}, which has a lane of its own. */
+    private final BrokerViews watchViews;
+
+    private final LeaderCheck watchCheck;
+    private final SharedRequests<Long, Long> watchedEnds;
+
     Offsets(Routes routes, Connections connections, InSyncReplicas inSync, Timers timers) {
         this.routes = routes;
-        this.views = new BrokerViews(connections, timers);
+        this.views = new BrokerViews(connections, Lane.QUERY, timers);
         this.leaderCheck = new LeaderCheck(views::ask);
         this.queries = new SharedRequests<>(new OffsetQueries(
-                connections, ListOffsetsRequest.CONSUMER_REPLICA_ID, IsolationLevel.READ_UNCOMMITTED));
+                connections, Lane.QUERY, ListOffsetsRequest.CONSUMER_REPLICA_ID, IsolationLevel.READ_UNCOMMITTED));
         this.logEnds = new SharedRequests<>(new OffsetQueries(
-                connections, ListOffsetsRequest.DEBUGGING_REPLICA_ID, IsolationLevel.READ_UNCOMMITTED));
-        this.stableEnds = new SharedRequests<>(
-                new OffsetQueries(connections, ListOffsetsRequest.CONSUMER_REPLICA_ID, IsolationLevel.READ_COMMITTED));
+                connections, Lane.QUERY, ListOffsetsRequest.DEBUGGING_REPLICA_ID, IsolationLevel.READ_UNCOMMITTED));
+        this.stableEnds = new SharedRequests<>(new OffsetQueries(
+                connections, Lane.QUERY, ListOffsetsRequest.CONSUMER_REPLICA_ID, IsolationLevel.READ_COMMITTED));
         this.epochEnds = new SharedRequests<>(new EpochEnds(connections));
         this.replication = new ReplicationChecks(routes, inSync, timers, queries, logEnds);
+        this.watchViews = new BrokerViews(connections, Lane.WATCH, timers);
+        this.watchCheck = new LeaderCheck(watchViews::ask);
+        this.watchedEnds = new SharedRequests<>(new OffsetQueries(
+                connections, Lane.WATCH, ListOffsetsRequest.CONSUMER_REPLICA_ID, IsolationLevel.READ_UNCOMMITTED));
     }
 
     void dispatch() {
@@ -47,6 +57,8 @@ final class Offsets {
         logEnds.dispatch();
         stableEnds.dispatch();
         epochEnds.dispatch();
+        watchViews.dispatch();
+        watchedEnds.dispatch();
     }
 
     void extent(Partition partition, Consumer<Result<Log.Extent>> then) {
@@ -61,11 +73,18 @@ final class Offsets {
         routes.find(
                 partition,
                 Answers.onOk(
-                        then, leader -> end(leader, routes.watching(end -> then.accept(end.map(leader::positionAt))))));
+                        then,
+                        leader -> confirmedEnd(
+                                watchCheck,
+                                watchedEnds,
+                                leader,
+                                routes.watching(end -> then.accept(end.map(leader::positionAt))))));
     }
 
     void findStableEnd(Partition partition, Consumer<Result<Long>> then) {
-        routes.find(partition, Answers.onOk(then, leader -> confirmedEnd(stableEnds, leader, routes.watching(then))));
+        routes.find(
+                partition,
+                Answers.onOk(then, leader -> confirmedEnd(leaderCheck, stableEnds, leader, routes.watching(then))));
     }
 
     void timeFollowers(String topic, int partitions, Consumer<Result<Long>> then) {
@@ -107,12 +126,12 @@ final class Offsets {
 
     /** Every record that was acknowledged before this call is before the answer, in this leader's log. */
     void end(Leader leader, Consumer<Result<Long>> then) {
-        confirmedEnd(queries, leader, then);
+        confirmedEnd(leaderCheck, queries, leader, then);
     }
 
-    private void confirmedEnd(SharedRequests<Long, Long> ends, Leader leader, Consumer<Result<Long>> then) {
-        leaderCheck.confirm(
-                leader, Answers.onOk(then, _ -> ends.add(leader, ListOffsetsRequest.LATEST_TIMESTAMP, then)));
+    private static void confirmedEnd(
+            LeaderCheck check, SharedRequests<Long, Long> ends, Leader leader, Consumer<Result<Long>> then) {
+        check.confirm(leader, Answers.onOk(then, _ -> ends.add(leader, ListOffsetsRequest.LATEST_TIMESTAMP, then)));
     }
 
     /** @see EpochEnds */

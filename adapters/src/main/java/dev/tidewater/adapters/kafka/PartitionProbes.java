@@ -206,7 +206,7 @@ final class PartitionProbes {
                 .setTargetTimes(List.of(new ListOffsetsTopic()
                         .setName(question.partition.topic())
                         .setPartitions(List.of(target))));
-        connections.send(broker, Lane.QUERY, request, Connections.TIMEOUT_MILLIS, ListOffsetsResponse.class, result -> {
+        connections.send(broker, Lane.WATCH, request, Connections.TIMEOUT_MILLIS, ListOffsetsResponse.class, result -> {
             Deque<Question> backlog = Objects.requireNonNull(backlogs.get(broker));
             backlog.removeIf(later -> later.answered);
             Question next = backlog.poll();

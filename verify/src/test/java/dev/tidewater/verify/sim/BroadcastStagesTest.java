@@ -338,9 +338,14 @@ class BroadcastStagesTest {
         job.start();
         job.pass(30);
         job.write(StagedCounts.INPUT, "other", "tick", 3_000);
+        job.write(StagedCounts.INPUT, "key", "0", 0);
         job.pass(1);
+        assertThat(job.counts()).containsExactly(1L);
 
-        closeAWindowByASlowClock(job, outage, "tick");
+        sendASlowStampAfterAChange(job, outage, "tick");
+
+        assertThat(job.problems()).isEmpty();
+        assertThat(job.counts()).containsExactly(1L, 2L);
     }
 
     @ParameterizedTest
