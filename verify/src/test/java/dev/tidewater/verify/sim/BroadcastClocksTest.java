@@ -141,8 +141,9 @@ class BroadcastClocksTest extends StagedPrices {
 
     @ParameterizedTest
     @EnumSource(names = {"FAILOVER", "RESTART"})
-    void oneSoundEventEndsTheAllowanceForASmallError(Outage outage) {
+    void aSoundEventEndsTheAllowanceForASmallErrorThatNobodyHasShownForTenMinutes(Outage outage) {
         alternateInCalm(300, 0);
+        pass(601);
         use("key");
         during(outage, () -> useBetweenTwoChanges(0, 0));
 

@@ -204,14 +204,14 @@ class BroadcastTurnsTest {
         TreeMap<Long, long[]> openWindows = new TreeMap<>();
         List<Long> ofWindows = new ArrayList<>();
         Runnable mend = () -> {};
-        int endOfGap = 0;
+
         for (int round = 2; round <= ROUNDS; round++) {
             job.produce(StagedJoin.ROWS, round, 0);
             job.world.timeline().runFor(100 * MILLIS);
             long window = job.world.timeline().wallMillis() / WINDOW_MILLIS;
             for (long[] counts : openWindows.headMap(window).values()) {
                 for (long count : counts) {
-                    ofWindows.add(Math.max(round, endOfGap) * ROUND + count);
+                    ofWindows.add(round * ROUND + count);
                 }
             }
             openWindows.headMap(window).clear();
@@ -223,10 +223,7 @@ class BroadcastTurnsTest {
             }
             job.world.timeline().runFor(900 * MILLIS);
             if (round % 16 == 4 && round < ROUNDS - 10) {
-                List<Machine> victims = victimsIn(job, random);
-                // The next price is sent as the victims come back.
-                endOfGap = victims.containsAll(job.cluster.controllers()) ? round + 8 : 0;
-                mend = strike(job, victims, random);
+                mend = strike(job, victimsIn(job, random), random);
             } else if (round % 16 == 11) {
                 mend.run();
                 mend = () -> {};

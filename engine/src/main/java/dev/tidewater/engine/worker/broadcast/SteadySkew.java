@@ -40,7 +40,7 @@ final class SteadySkew {
             long shown = skew < MIN_MILLIS || skew > MAX_MILLIS ? 0 : skew;
             millis = events.isSteady() ? shown : Math.min(millis, shown);
         }
-        noteSlowest(event, Math.min(0, tablesDelayMillis.orElse(0)));
+        noteSlowest(event, tablesDelayMillis.orElse(0));
     }
 
     /** Only a stamp from before Kafka last lacked its event is surely behind. A late read alone may be this worker's own doing. */

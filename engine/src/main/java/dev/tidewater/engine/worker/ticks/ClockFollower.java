@@ -1,7 +1,9 @@
 package dev.tidewater.engine.worker.ticks;
 
 import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.ticks.AnswerTimes;
 import dev.tidewater.engine.time.ticks.LastTick;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a term's {@link ProgressClock} up with the ticks, for when no leader tells it the time. If it missed a leap, it would date a change
@@ -11,26 +13,30 @@ public final class ClockFollower {
     private final LastTick last;
     private final String instance;
     private final ProgressClock clock;
-    private boolean isAsking;
+    private final AnswerTimes times;
 
-    ClockFollower(LastTick last, String instance, ProgressClock clock) {
+    /** Null unless its last question is open. */
+    private AnswerTimes.@Nullable Stopwatch asking;
+
+    ClockFollower(LastTick last, String instance, ProgressClock clock, AnswerTimes times) {
+        this.times = times;
         this.last = last;
         this.instance = instance;
         this.clock = clock;
     }
 
-    /** Nothing waits for the answer. */
+    /** Nothing waits for the answer. An overdue question may have been lost, and is asked again. */
     public void catchUp() {
-        if (isAsking) {
+        if (asking != null && asking.nanosLeft() > 0) {
             return;
         }
-        isAsking = true;
+        asking = times.start();
         last.readIfNew(
                 found -> {
-                    isAsking = false;
+                    asking = null;
                     found.filter(tick -> tick.instance().equals(instance))
                             .ifPresent(tick -> clock.observeTick(tick.askedMillis()));
                 },
-                _ -> isAsking = false);
+                _ -> asking = null);
     }
 }

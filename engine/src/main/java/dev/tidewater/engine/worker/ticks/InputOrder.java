@@ -41,7 +41,7 @@ public record InputOrder(
                 times,
                 new TableCuts(ports, times, job, clock, wake),
                 new TickPages(ports, ticks, instance),
-                new ClockFollower(new LastTick(ports.log(), ticks), instance, clock),
+                new ClockFollower(new LastTick(ports.log(), ticks), instance, clock, times),
                 new StandInTicker(ports, times, job, ticks, clock),
                 new GapLog(ports.loop(), clock),
                 ports.witness(),
