@@ -10,8 +10,11 @@ import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.BroadcastTable;
+import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.port.Partition;
@@ -30,6 +33,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** There must be no gap while a node watches the input, and in a gap sound clocks must get the rows of their time. */
 class GapsInTheTicksTest {
@@ -45,6 +50,43 @@ class GapsInTheTicksTest {
         List<Priced> wrong = windowsAfterAStopOf(Cluster::machines);
 
         assertNone(wrong);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoIfTheInputGrows(boolean isInTheStop) {
+        StagedLookups job = new StagedLookups(StagedLookups.pricing(
+                pipeline -> StagedLookups.timedEvents(pipeline).byKey().process("reminder", new Reminding())));
+        job.start();
+        job.order(new Remedy.FollowInput(INPUT, List.of(2)));
+        Runnable both = () -> List.of(job.keyIn(0, 2), job.keyIn(1, 2)).forEach(job::use);
+        if (!isInTheStop) {
+            job.cluster.kafka().grow(INPUT, 2);
+            job.rounds(20, both);
+        }
+        long stoppedMillis = job.nowMillis();
+        job.whileAway(job.cluster.machines(), () -> {
+            job.cluster.kafka().grow(INPUT, 2);
+            job.rounds(20, both);
+        });
+        List<Priced> later = job.priced(isInTheStop ? 41 : 81).stream()
+                .filter(result -> result.dueMillis() > stoppedMillis && result.isLater())
+                .toList();
+
+        KnownBug.expectFailure("AU1b", LATER, () -> assertNone(later));
+    }
+
+    /** A round's event fires the reminder of the round before. */
+    private record Reminding() implements ProcessFunction<String, String, String> {
+        @Override
+        public void process(String key, String value, Context context, Consumer<String> out) {
+            context.timers().set(Timer.inEventTime(context.timestampMillis() + 900));
+        }
+
+        @Override
+        public void onTimer(String key, Timer timer, Context context, Consumer<String> out) {
+            out.accept("" + (timer.atMillis() + 100));
+        }
     }
 
     @Test

@@ -105,8 +105,11 @@ final class RowRules {
             return Long.MAX_VALUE;
         }
 
+        // In an input that grows, a key's events can run ahead of its timers through a gap, which is the open bug AU1b.
+        boolean goesByStamps = isSound
+                && !(Trait.LOOKUP_BY_A_TIMER.isIn(recipe) && recipe.traffic().growsUses());
         return gaps.around(cause)
-                .map(gap -> isSound ? cause.arrivalMillis() + SOUND_GAP_MILLIS : gap.untilMillis() + WINDOW_MILLIS)
+                .map(gap -> goesByStamps ? cause.arrivalMillis() + SOUND_GAP_MILLIS : gap.untilMillis() + WINDOW_MILLIS)
                 .orElse(cause.arrivalMillis() + WINDOW_MILLIS);
     }
 
