@@ -76,6 +76,11 @@ public final class Stage<K, V> {
         return parts.isFront;
     }
 
+    /** Whether it is the front of a stage that declares state or timers. Any other may keep state too, but only its calls can tell. */
+    public boolean isFrontOfState() {
+        return parts.isFrontOfState;
+    }
+
     /**
      * Whether it keeps no state, and sends a key's spellings on as one key. Ranges go by the senders' bytes, so each of its partitions
      * must be one range, or two spellings could change places.
@@ -163,6 +168,11 @@ public final class Stage<K, V> {
     /** Whether a sender only changes the table of this stage's join, and so gives none of its results their time. */
     public boolean takesOnlyRowsFrom(Stage<?, ?> sender) {
         return parts.takesOnlyRowsFrom.contains(sender.name());
+    }
+
+    /** The senders whose changes of a table its operator puts in Kafka's order, by {@link dev.tidewater.api.spi.RowChange}. */
+    public List<String> ordersRowsFrom() {
+        return parts.ordersRowsFrom;
     }
 
     /** Whether a sender's records are known to give results here, even if the stage's other senders send nothing. */
@@ -422,6 +432,12 @@ public final class Stage<K, V> {
         /** Not for jobs. A join names the stages that send it only its table's rows. */
         public Builder<K, V> takingOnlyRowsFrom(List<String> senders) {
             parts.takesOnlyRowsFrom = List.copyOf(senders);
+            return this;
+        }
+
+        /** Not for jobs. See {@link Stage#ordersRowsFrom}. */
+        public Builder<K, V> orderingRowsFrom(List<String> senders) {
+            parts.ordersRowsFrom = List.copyOf(senders);
             return this;
         }
 

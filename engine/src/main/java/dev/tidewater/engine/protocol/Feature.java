@@ -30,6 +30,12 @@ public enum Feature {
      */
     LOOKUP_CUTS(3),
 
+    /** Checkpoints and marks have their steps in a packed form. An older build would find none, and give timers earlier tables. */
+    PACKED_STEPS(4),
+
+    /** A checkpoint says which of the keys that it names have seen later tables than their range. An older build would skip that. */
+    KEYS_AHEAD(4),
+
     /** In a gap, a timer in event time sees the cut that the timestamp of the record which fires it has chosen. An older build shows it the gap's end. */
     TIMERS_BY_STAMPS(4),
 
@@ -56,6 +62,15 @@ public enum Feature {
 
     /** A join orders the changes of every row, and their marks and its notes name their partitions. An older build would misread those. */
     ORDERED_ROWS(4),
+
+    /** So do the other operators that keep a table, whose stages then count as joins for their senders. An older build would never fire their timers. */
+    ORDERED_TABLES(4),
+
+    /** The join of a topic with itself holds records until it knows the order of their spellings. An older build would never release them. */
+    MERGED_SPELLINGS(4),
+
+    /** A mark says that a change is of a table's history, for an erasure that has just been added. An older build would take it for a late one. */
+    ERASED_HISTORY(4),
 
     /**
      * Controllers log the ends of the inputs, and a range that is behind takes its records' windows from them. A record on the way to a join
@@ -119,6 +134,12 @@ public enum Feature {
      * refuse the job.
      */
     KEY_LAYOUTS(3),
+
+    /** A source that has had no state is re-keyed by the change of the graph that gives it some. An older build would not pass its ranges to the front. */
+    REKEYED_SOURCES(4),
+
+    /** Commits say how far a re-keyed stage has come in its senders' topic. An older build would keep those offsets, and not advance them. */
+    SENT_OFFSETS(4),
 
     /** A job that begins empty writes its keys in their canonical form. An older build would find no state under a tree that it left unsorted. */
     CANONICAL_KEYS(3),

@@ -221,6 +221,10 @@ public record JobTopology(
             return new Input(stage, topic, partitions, timers, newState, appendedIds, firstId, sharedLogs);
         }
 
+        public Input named(String other) {
+            return new Input(other, topic, partitions, timers, state, appendedIds, firstId, sharedLogs);
+        }
+
         /** As a stage of a changed graph. */
         public Input placedAt(int id, boolean hasTimers) {
             return new Input(stage, topic, partitions, hasTimers, state, appendedIds, Optional.of(id), sharedLogs);
@@ -478,11 +482,16 @@ public record JobTopology(
         return inputs.get(stageOf(partition)).timers();
     }
 
-    /** Whether a partition may be cut only between key groups. A join sets timers of its own, and so does a stage that takes turns. */
+    /** Whether a partition may be cut only between key groups. A join sets timers of its own, and so does a stage that takes turns or orders rows. */
     public boolean keepsKeyGroupsWhole(Job job, int partition) {
         return hasTimers(partition)
                 || inputs.get(stageOf(partition)).state().takesTurns()
-                || job.stages().get(stageOf(partition)).tableLookup() != null;
+                || job.stages().get(stageOf(partition)).tableLookup() != null
+                || (has(Feature.ORDERED_TABLES)
+                        && !job.stages()
+                                .get(stageOf(partition))
+                                .ordersRowsFrom()
+                                .isEmpty());
     }
 
     /** Whether a partition may not be cut at all. */

@@ -27,7 +27,9 @@ import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.View;
+import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.spi.MendRule;
+import dev.tidewater.api.spi.RowChange;
 import dev.tidewater.api.spi.SentRecord;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.spi.SourceMark;
@@ -57,7 +59,6 @@ import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.WholeRecords;
 import dev.tidewater.engine.worker.broadcast.CallLookups;
 import dev.tidewater.engine.worker.broadcast.CallTimes;
-import dev.tidewater.engine.worker.join.AlignedJoin;
 import dev.tidewater.engine.worker.join.JoinOrderException;
 import dev.tidewater.engine.worker.join.JoinState;
 import dev.tidewater.engine.worker.join.JoinTimer;
@@ -84,7 +85,12 @@ import org.jspecify.annotations.Nullable;
  * are under way together each have one of these; afterwards it is used again.
  */
 public final class JobCall<K, V>
-        implements Context, SourceMark.Carrier, SkippedTimer.Carrier, StoredFormats, SentRecord.Source {
+        implements Context,
+                SourceMark.Carrier,
+                RowChange.Carrier,
+                SkippedTimer.Carrier,
+                StoredFormats,
+                SentRecord.Source {
     private static final int HUGE_KEY_BYTES = 1 << 20;
 
     private final class Misses implements CallState.Misses {
@@ -168,6 +174,9 @@ public final class JobCall<K, V>
     /** The event's, as the job's function was given it. */
     private @Nullable K inputsKey;
 
+    /** In a re-keyed stage, the key as its sender wrote it, until the call has been found free to use it. */
+    private byte @Nullable [] sentKey;
+
     private @Nullable Records records;
     private int index;
     private @Nullable Timer timer;
@@ -205,7 +214,10 @@ public final class JobCall<K, V>
                 () -> features.has(Feature.LATE_TURNS),
                 joins.needOfOrigins(stage),
                 joins.needOfRowOrder(stage),
-                () -> joins.nameInMarks(partition));
+                () -> joins.nameInMarks(partition),
+                offset -> versionLoads != null
+                        && offset < versionLoads.historyEndOf(partition)
+                        && features.has(Feature.ERASED_HISTORY));
         this.layout = layout;
         this.clock = clock;
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
@@ -220,7 +232,8 @@ public final class JobCall<K, V>
         this.joinCall = new JoinCall<>(
                 joins,
                 number,
-                new AlignedJoin<>(stage, hasEventTime, joins::ordersRowsOf, this),
+                joins.newJoin(stage, this),
+                joins.newNotes(number, this),
                 new WaitingRecords(this),
                 lookups);
         this.timers = new TimerChanges(stage, hasEventTime, clock, parking::requireItsThread);
@@ -495,7 +508,16 @@ public final class JobCall<K, V>
             unreadKeyFields
                     .objectionTo(emissions.records().getLast(), Objects.requireNonNull(records), index)
                     .ifPresent(this::refuse);
+        } else if (sentKey != null && emittedKey == inputsKey && UnreadKeyFields.goesByKey(output)) {
+            requireWholeKey(sentKey);
         }
+    }
+
+    private void requireWholeKey(byte[] asSent) {
+        unreadKeyFields
+                .objectionToUsing(Objects.requireNonNull(key).bytes(), asSent)
+                .ifPresent(this::refuse);
+        sentKey = null;
     }
 
     private void refuse(RuntimeException why) {
@@ -602,23 +624,28 @@ public final class JobCall<K, V>
     }
 
     @Override
+    public Optional<RowChange> rowChange(boolean isDeletion) {
+        return joinCall.rowChange(isDeletion, records, index);
+    }
+
+    @Override
     public long bytesSoFar() {
         return key == null ? emissions.bytes() : bytesMadeFor(key);
     }
 
     @Override
     public <T> ValueState<T> state(ValueSpec<T> spec) {
-        return keyState().state(spec);
+        return keyState(spec).state(spec);
     }
 
     @Override
     public <MK, MV> MapState<MK, MV> state(MapSpec<MK, MV> spec) {
-        return keyState().state(spec);
+        return keyState(spec).state(spec);
     }
 
     @Override
     public <T> ListState<T> state(ListSpec<T> spec) {
-        return keyState().state(spec);
+        return keyState(spec).state(spec);
     }
 
     private byte[] envelope(byte[] value, int output) {
@@ -674,6 +701,7 @@ public final class JobCall<K, V>
         metrics.clear();
         replies.rewind();
         inputsKey = null;
+        sentKey = null;
         refusal = null;
         sourceMark = Optional.empty();
         hasGivenUp = false;
@@ -731,6 +759,10 @@ public final class JobCall<K, V>
         }
         K decodedKey = decodeKey(batch, index);
         V value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
+        if (value instanceof SentRecord sent) {
+            inputsKey = decodedKey;
+            sentKey = sent.key();
+        }
         if (KeyCheck.fails(stage, decodedKey, Objects.requireNonNull(key).bytes(), layout.keySpelling())) {
             refuse(KeyCheck.refusal(stage));
         }
@@ -801,7 +833,14 @@ public final class JobCall<K, V>
         timestampMillis = event.timestampMillis();
         sourceMark = event.mark();
         try {
-            joinCall.resume(due, stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), ofKey.hash(), event);
+            K decodedKey = stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length);
+            if (stage.keyLayout() == KeyLayout.REKEYED) {
+                inputsKey = decodedKey;
+                sentKey = SentRecord.CODEC
+                        .decode(event.value(), 0, event.value().length)
+                        .key();
+            }
+            joinCall.resume(due, decodedKey, ofKey.hash(), event);
             if (isTooLarge(ofKey)) {
                 throw tooLarge();
             }
@@ -903,8 +942,11 @@ public final class JobCall<K, V>
                 : new Outcome.Failed(failure);
     }
 
-    private KeyState keyState() {
+    private KeyState keyState(StateSpec spec) {
         useContext();
+        if (sentKey != null && !JoinState.includes(spec.name())) {
+            requireWholeKey(sentKey);
+        }
         if (!stage.admitsState()) {
             throw new IllegalStateException("stage " + stage.name()
                     + " reads a topic that is not partitioned by key, or has schema ids in its keys, so"

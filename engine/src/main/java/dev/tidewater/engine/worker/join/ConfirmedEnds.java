@@ -17,11 +17,15 @@ import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.ticks.AnswerTimes;
+import dev.tidewater.engine.worker.input.FollowerWatch;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.ticks.InputOrder;
 import dev.tidewater.engine.worker.ticks.Reading;
 import dev.tidewater.engine.worker.ticks.RecordWindows;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It passes a time on only once the brokers have denied, after that time, that the topic has partitions which it does not read.
  */
 public final class ConfirmedEnds implements InputProgress {
+    /** Less than the pause between two idle rounds. */
+    private static final long STALL_MILLIS = SourceTime.SENDING_MILLIS / 2;
+
     private record Source(InputQueue input, SteppedTime ends) {}
 
     private final List<Source> sources;
@@ -45,6 +52,12 @@ public final class ConfirmedEnds implements InputProgress {
 
     /** It runs from when a round first found the last question open, so that a pause of this worker is no outage of Kafka. */
     private AnswerTimes.@Nullable Stopwatch overdue;
+
+    /** By partition, the last end that was confirmed. */
+    private final Map<Integer, Long> lastEnds = new HashMap<>();
+
+    /** Whether one of them has been confirmed twice since the last round. */
+    private boolean standsStill;
 
     private int openQuestions;
     private boolean isOwed;
@@ -111,6 +124,7 @@ public final class ConfirmedEnds implements InputProgress {
                 if (answer instanceof Result.Ok<Position>(Position end)
                         && !each.input().hasLostItsTail(position, end.offset())) {
                     each.ends.add(end.offset(), askedMillis);
+                    standsStill |= Objects.equals(lastEnds.put(partition, end.offset()), end.offset());
                     stopwatch.onAnswer();
                     windows.onConfirmed(partition, end, asked, stopwatch.waitedMillis());
                     onAnswer.run();
@@ -127,6 +141,17 @@ public final class ConfirmedEnds implements InputProgress {
         return layout.has(Feature.WATCHED_WINDOWS)
                 && layout.source(home.range().partition()).index() == 0
                 && !home.partitionCheck().sightings().isEmpty();
+    }
+
+    /** A leader confirms its end even while its followers keep all senders waiting. That end then stands still, as a quiet partition's does. */
+    public void heed(FollowerWatch followers, int partitions, long roundNanos) {
+        if (standsStill) {
+            followers.keepUp(partitions, 2 * roundNanos);
+            standsStill = false;
+        }
+        if (followers.findsWaitOver(STALL_MILLIS)) {
+            outages.onTrouble(timeOfDay.nowMillis());
+        }
     }
 
     public RecordWindows windows() {

@@ -215,6 +215,20 @@ class SourceWindowsTest extends TickedJob {
     }
 
     @Test
+    void soItDoesForABrokerThatHangs() {
+        lead();
+        sendBetweenChanges(1, 1_000);
+        silent.add(TICKS);
+
+        for (int minute = 0; minute < 10; minute++) {
+            assertThat(windows.find(0, leaderEpoch, 1)).isNull();
+            pass(60_000);
+        }
+
+        assertThat(windows.problem()).get().asString().contains(TICKS.topic(), "does not answer");
+    }
+
+    @Test
     void aTableThatHangsDelaysOneRecordBriefly() {
         confirm();
         send(INPUT);

@@ -43,11 +43,14 @@ final class RowRules {
         this.gaps = history.gaps();
     }
 
-    /** @param isDirect whether the call is an event's, and no {@code keyBy} has merged partitions before it */
-    Permitted forLookup(List<Sent> changes, Cause cause, boolean isDirect) {
+    /**
+     * @param isDirect whether the call is an event's, and no {@code keyBy} has merged partitions before it
+     * @param isByAnInputsTimer whether a watermark has caused it, with no {@code keyBy} before it
+     */
+    Permitted forLookup(List<Sent> changes, Cause cause, boolean isDirect, boolean isByAnInputsTimer) {
         Sent earliest = cause.earliest();
         Optional<Gap> unwatched = gaps.around(earliest);
-        boolean isKnownSlow = isDirect && isKnownSlowInAGap(earliest);
+        boolean isKnownSlow = (isDirect || isByAnInputsTimer) && isKnownSlowInAGap(earliest);
         long latestMillis = latestForLookup(cause.latest(), isDirect);
         return permit(
                 changes,
