@@ -2,11 +2,13 @@ package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.engine.port.Result;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
@@ -20,10 +22,12 @@ final class BrokerViews {
     private record Question(String topic, Consumer<Result<MetadataResponseData>> then) {}
 
     private final Connections connections;
+    private final Lane lane;
     private final Timers timers;
     private final Map<Endpoint, Inquiry> inquiries = new HashMap<>();
 
-    BrokerViews(Connections connections, Timers timers) {
+    BrokerViews(Connections connections, Lane lane, Timers timers) {
+        this.lane = lane;
         this.connections = connections;
         this.timers = timers;
     }
@@ -61,7 +65,7 @@ final class BrokerViews {
             List<String> topics = sent.stream().map(Question::topic).distinct().toList();
             connections.send(
                     broker,
-                    Lane.QUERY,
+                    lane,
                     MetadataRequest.Builder.forTopicNames(topics, false),
                     Connections.TIMEOUT_MILLIS,
                     MetadataResponse.class,
@@ -71,6 +75,10 @@ final class BrokerViews {
         private void receive(List<Question> sent, Result<MetadataResponseData> result) {
             inFlight = false;
             if (result instanceof Result.Ok<MetadataResponseData>(MetadataResponseData view)) {
+                // So that each of many questions finds its partition at once.
+                view.topics()
+                        .forEach(topic -> topic.partitions()
+                                .sort(Comparator.comparingInt(MetadataResponsePartition::partitionIndex)));
                 int partitions = view.topics().stream()
                         .mapToInt(topic -> topic.partitions().size())
                         .sum();

@@ -36,6 +36,9 @@ public enum Feature {
     /** A checkpoint says which of the keys that it names have seen later tables than their range. An older build would skip that. */
     KEYS_AHEAD(4),
 
+    /** In a gap, a timer in event time sees the cut that the timestamp of the record which fires it has chosen. An older build shows it the gap's end. */
+    TIMERS_BY_STAMPS(4),
+
     /** A range records since when it has read each broadcast table. An older build would take a new table to be as old as the others. */
     BACKFILL_BY_TABLE(4),
 
@@ -74,6 +77,12 @@ public enum Feature {
      * then says when it arrived as well as when it was read, which an older build would misread.
      */
     TICKS(3),
+
+    /**
+     * A tick says how long its writer waited for Kafka, a worker writes ticks while its input grows with no leader, and the status names gaps.
+     * An older build would take a slow Kafka for a gap.
+     */
+    WATCHED_WINDOWS(4),
 
     /** A control log that is full of late ends moves them to the store. An older build would not look for those terms' late batches. */
     FILED_ENDS(3),

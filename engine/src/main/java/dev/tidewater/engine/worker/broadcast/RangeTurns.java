@@ -246,7 +246,8 @@ public final class RangeTurns {
             return new Turn(floor.dueMillis(), TableCut.NONE);
         }
         Turn step = stepOf(atMillis);
-        return floor.raisedTo(step).onlyTablesOf(step.cut());
+        Turn turn = floor.raisedTo(step).onlyTablesOf(step.cut());
+        return shared.joins().has(Feature.TIMERS_BY_STAMPS) ? turn.withoutDoubt() : turn;
     }
 
     /** The cut that the whole range has come to when a timer fires. */
