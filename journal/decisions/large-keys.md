@@ -30,4 +30,4 @@ Its horizon is then only a prefix, which may sort before timers that have fired.
 The reader of SST files and the old owner both end their answer at the first 8 kB of a longer name (`LongNames`). That prefix tells the timer's time, and the whole name is loaded only when it is the next of its range.
 An older build ignores the limit, and its larger answer is still right.
 
-**What is left.** Timers of one instant whose keys share a long prefix have no short separator.
+**Shared prefixes.** Timers of one instant whose keys share a long prefix have no short separator. They filled the roots, which is [KB5](../bugs/bug-KB5-timers-with-a-long-shared-prefix-exhaust-the-heap.md).

@@ -97,7 +97,10 @@ public final class GraphDiff {
     }
 
     public Parts parts() {
-        List<String> old = partsOf(running, runningOutputs);
+        List<StageSchema> withRanges = before.stages().stream()
+                .filter(stage -> !KeyLayouts.gainsFront(stage.name(), running, after))
+                .toList();
+        List<String> old = partsOf(before.withStages(withRanges), runningOutputs);
         List<String> next = partsOf(after, job.outputTopics());
         return new Parts(
                 next.stream().filter(old::contains).toList(),

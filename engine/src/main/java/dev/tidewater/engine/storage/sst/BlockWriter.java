@@ -17,7 +17,7 @@ final class BlockWriter {
     private static final int GROUP_OVERHEAD_BYTES = 7;
     private static final int BLOCKS_BETWEEN_FAILED_COMPRESSIONS = 32;
 
-    /** A segment that starts within a long key lists all of that key in the root, so few may. */
+    /** A segment that starts within a long key, or between long names that begin alike, lists all of that in the root, so few may. */
     private static final int CONTENT_PER_ROOT_BYTE = 1024;
 
     private static final int MAX_SEGMENT_BYTES = 512 << 20;
@@ -179,7 +179,7 @@ final class BlockWriter {
         if (block.size() > 0) {
             endBlock();
         }
-        long unusualBytes = firstKey.bytes().length - CellNames.USUAL_BYTES - 1L;
+        long unusualBytes = Math.max(firstKey.bytes().length, firstName.length) - CellNames.USUAL_BYTES - 1L;
         if (segmentContentBytes >= Math.max(segmentBytes, unusualBytes * CONTENT_PER_ROOT_BYTE)
                 || segmentContentBytes >= MAX_SEGMENT_BYTES) {
             endSegment();

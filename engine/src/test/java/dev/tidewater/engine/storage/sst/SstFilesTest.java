@@ -279,6 +279,26 @@ class SstFilesTest {
         }
     }
 
+    /** These are the timers of long keys, by key group. Each group's names have no short separator. */
+    @Test
+    void soAreLongNamesThatDifferOnlyAtTheirEnds() throws IOException {
+        NavigableMap<byte[], byte[]> cells = Cells.none();
+        for (int last = 0; last < 5; last++) {
+            byte[] name = Arrays.copyOf(Cells.name("slots", 1), 20_000);
+            name[name.length - 1] = (byte) last;
+            cells.put(name, new byte[1]);
+        }
+        List<String> keys = IntStream.range(0, 40).mapToObj(key -> "key" + key).toList();
+        List<SstView> layers = List.of(fold("long", keys.stream().map(key -> Cells.group(key, cells)).toList()));
+
+        assertThat(layers.getFirst().run().rootSize()).isLessThan(20_000);
+        for (String key : keys) {
+            for (byte[] name : cells.keySet()) {
+                assertThat(Cells.describe(files.read(layers, Cells.point(key, name)))).hasSize(1);
+            }
+        }
+    }
+
     @Test
     void anUnknownKeyHasNothing() throws IOException {
         List<SstView> layers = List.of(foldAllKeys("heads", "head", 1));
