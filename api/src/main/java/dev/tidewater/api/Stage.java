@@ -269,8 +269,7 @@ public final class Stage<K, V> {
 
     /** Whether a function of the job may set timers in it. Those in processing time wait for the input; see {@link Timers}. */
     public boolean hasJobsTimers() {
-        return (parts.onTimer != null && !parts.hasOnlyOperatorsTimers)
-                || !dev.tidewater.api.spi.StoredExpiry.storedByTimeOfDay(this).isEmpty();
+        return parts.onTimer != null && !parts.hasOnlyOperatorsTimers;
     }
 
     /** Whether an erasure must cancel timers that run a function of the job. A window's find no state, and do nothing. */

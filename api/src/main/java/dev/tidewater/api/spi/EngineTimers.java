@@ -15,6 +15,6 @@ public final class EngineTimers {
     public static boolean include(Timer timer) {
         String tag = timer.tag();
         int start = tag.startsWith(CHAIN_TAG_START) ? CHAIN_TAG_START.length() + 1 : 0;
-        return tag.startsWith(OPERATOR_TAG_START, start);
+        return tag.startsWith(OPERATOR_TAG_START, start) || tag.startsWith(Expiry.TAG_START, start);
     }
 }

@@ -42,7 +42,7 @@ record Lease(
         }
         return ttl.domain() == Timer.Domain.EVENT_TIME
                 ? context.timestampMillis()
-                : Math.min(context.timers().nowMillis(), isSweep ? Long.MAX_VALUE : context.timestampMillis());
+                : context.timers().nowMillis();
     }
 
     /** When something new that is written now expires. */

@@ -237,9 +237,8 @@ class GuideTest {
     void dropsRepeatsWithinAnHour() {
         JobHarness job = JobHarness.start(Shop::withoutRepeats);
 
-        input(job, "orders").send("ann", "tea").send("ann", "jam").send("ann", "tea");
-        job.advance(Duration.ofHours(1));
-        input(job, "orders").send("ann", "tea");
+        input(job, "orders").send("ann", "tea", 0).send("ann", "jam", 1).send("ann", "tea", HOUR - 1);
+        input(job, "orders").send("ann", "tea", HOUR);
 
         assertThat(job.take(Shop.OUT)).map(Map.Entry::getValue).containsExactly("tea", "jam", "tea");
     }

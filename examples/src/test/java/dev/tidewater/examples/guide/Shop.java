@@ -59,7 +59,8 @@ final class Shop {
 
     static Job withoutRepeats() {
         return Job.reading("orders", Codecs.STRING, Codecs.STRING)
-                .expiring(SEEN, Ttl.inProcessingTime(Duration.ofHours(1)))
+                .eventTime(EventTime.ofRecords(Duration.ofMinutes(1)))
+                .expiring(SEEN, Ttl.inEventTime(Duration.ofHours(1)))
                 .writing(OUT)
                 .process((customer, order, context) -> {
                     if (context.state(SEEN).get(order) == null) {

@@ -31,6 +31,30 @@ class TimeThatPassesInAFaultTest {
         assertThat(ordersAfterARepeat((_, repeat) -> repeat.run())).containsExactly("order");
     }
 
+    /** Any cure of PB2b must keep this. The second order outlives the clean-up that the first one brings. */
+    @Test
+    void anOrderThatComesAgainAfterItsTimeToLivePassesThoughItsSendersClockIsSlow() {
+        List<String> orders = ordersAfterARepeat((job, _) -> {
+            job.write(INPUT, "key", "second");
+            job.passMillis(15_500);
+            job.write(job.partitionOf(INPUT, "key"), "key", "second", job.nowMillis() - 60_000);
+            job.pass(5);
+        });
+
+        assertThat(orders).containsExactly("order", "second", "second");
+    }
+
+    /** And this. No node sees when the order arrives. */
+    @Test
+    void soDoesOneThatComesDuringAFullStop() {
+        List<String> orders = ordersAfterARepeat((job, _) -> job.whileAway(job.cluster.machines(), () -> {
+            job.pass(20);
+            job.write(job.partitionOf(INPUT, "key"), "key", "order", job.nowMillis() - 60_000);
+        }));
+
+        assertThat(orders).containsExactly("order", "order");
+    }
+
     @Test
     void alsoIfTheWorkerIsThenAwayForLonger() {
         List<String> orders = ordersAfterARepeat(StagedResults::whileTheWorkersAreAway);

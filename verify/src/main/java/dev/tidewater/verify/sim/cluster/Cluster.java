@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim.cluster;
 
+import java.util.function.UnaryOperator;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.engine.controller.Controller;
@@ -82,6 +83,7 @@ public final class Cluster {
     private final Map<Long, String> buildsByNonce = new HashMap<>();
     private final Set<Long> noncesOfOlderBuilds = new HashSet<>();
     private final List<BiConsumer<Machine, Message>> eavesdroppers = new ArrayList<>(List.of(this::noteRefusals));
+    private Optional<UnaryOperator<Message>> workersEditor = Optional.empty();
     private BiConsumer<Machine, CoverageMark> witness = (_, _) -> {};
     private BiConsumer<Machine, Worker> onWorkerStart = (_, _) -> {};
     private BiFunction<Machine, Ports, Ports> tap = (_, ports) -> ports;
@@ -177,7 +179,7 @@ public final class Cluster {
         LOG.info("starting {}", machine);
         Network endpoint = machine.boot(world, network);
         Ports ports = tap.apply(
-                machine, ports(machine, machine.workerId() == null ? overheard(machine, endpoint) : endpoint));
+                machine, ports(machine, machine.workerId() == null ? overheard(machine, endpoint) : edited(endpoint)));
         String id = machine.workerId();
         Build build = buildOfEach.map(of -> of.apply(machine)).orElseGet(builds);
         Job authors = id != null || buildOfEach.isPresent() ? build.job() : controllersJob;
@@ -239,6 +241,15 @@ public final class Cluster {
         }
         machine.kill();
         boot(machine);
+    }
+
+    /** Changes what the workers that start from now on send, as a controller that skips a field would read it. */
+    public void editWorkersMessages(UnaryOperator<Message> editor) {
+        workersEditor = Optional.of(editor);
+    }
+
+    private Network edited(Network endpoint) {
+        return workersEditor.<Network>map(editor -> new Wiretap(endpoint, _ -> {}, editor)).orElse(endpoint);
     }
 
     private Network overheard(Machine controller, Network endpoint) {
