@@ -117,6 +117,7 @@
 - [Planted bugs](decisions/planted-bugs.md)
 - [The quarter hour, at 10 GB a worker](decisions/quarter-hour.md)
 - [Deleting a range of entries in one write](decisions/range-deletions.md)
+- [Reading a broadcast table's dropped versions again](decisions/reading-dropped-versions-again.md)
 - [A grown range takes its records in the order of their cuts](decisions/reading-in-the-order-of-cuts.md)
 - [Reading the store as an object store](decisions/reading-the-store.md)
 - [Reads that never go back in time](decisions/reads.md)
@@ -147,6 +148,7 @@
 - [A join asks whether to go by timestamps or by arrival](decisions/stamps-or-arrival.md)
 - [State in memory: pages that know their bounds, and the journal's own bytes as the recent layer](decisions/state-in-memory.md)
 - [Steering a copy by why events wait](decisions/steering-a-copy.md)
+- [Steps are packed, and joined on a fixed grid](decisions/steps-on-a-grid.md)
 - [Knowing the store, and outlasting a lost journal](decisions/store-identity.md)
 - [Riding out an outage of the store](decisions/store-outages.md)
 - [Switches that are off by default](decisions/switches-that-are-off.md)
@@ -637,6 +639,7 @@
 - [O4. Results that were only held back count as in doubt](bugs/bug-O4-held-results-count-as-in-doubt.md)
 - [OD1. `resume-output` also took in workers that were about to go on by themselves](bugs/bug-OD1-order-takes-in-harmless-doubts.md)
 - [OD10. Moves give windows that wait for a blocked partition later broadcast rows](bugs/bug-OD10-moves-blur-the-steps-of-waiting-windows.md)
+- [OD10b. Timers that wait for over six minutes can see later broadcast rows](bugs/bug-OD10b-a-long-wait-blurs-the-steps.md)
 - [OD1b. A table behind a `keyBy` keeps a stale row for good](bugs/bug-OD1b-a-rekeyed-table-keeps-a-stale-row.md)
 - [OD1c. A join of two tables, or a ranking of one, keeps a stale row for good](bugs/bug-OD1c-table-operators-keep-a-stale-row.md)
 - [OD2. A grown table keeps a stale row if one of its writers has not heard of the growth](bugs/bug-OD2-two-writers-leave-a-stale-row.md)
@@ -780,7 +783,9 @@
 - [TA10. A JSON tree as a key had one state for each order of its fields](bugs/bug-TA10-json-trees-as-keys.md)
 - [TA1b. After `--give-up`, a partition could stay without a leader for good](bugs/bug-TA1b-a-partition-stays-leaderless-after-giving-up.md)
 - [TA2. The new rules for JSON inputs refused sound records](bugs/bug-TA2-sound-json-inputs-refused.md)
+- [TA2b. One worker's wrong clock let later stages' timers pass saved events](bugs/bug-TA2b-a-fast-senders-marks-run-ahead.md)
 - [TA3. Four losses passed `JsonCodec`'s comparison](bugs/bug-TA3-json-losses-that-passed.md)
+- [TA3b. A change of leader in a failover made the borrowed spares exit](bugs/bug-TA3b-a-new-leader-releases-borrowed-spares.md)
 - [TA4. Three losses passed `AvroCodec`'s check](bugs/bug-TA4-avro-losses-that-passed.md)
 - [TA5. A job that came from an earlier build never had its clock noted](bugs/bug-TA5-clock-that-was-never-noted.md)
 - [TA6. The import that re-keys a stage dropped its watermarks](bugs/bug-TA6-rekeying-drops-watermarks.md)
@@ -796,8 +801,11 @@
 - [TB5. After a growth, a key's late record could overtake its earlier one](bugs/bug-TB5-late-record-overtakes-after-a-growth.md)
 - [TB5a. A broadcast table that an upgrade added merged rows with an unread field](bugs/bug-TB5a-an-added-table-merges-rows.md)
 - [TB6. By arrival, one early stamp gave its key's whole backlog the latest row](bugs/bug-TB6-an-early-stamp-spoils-a-backlog.md)
+- [TB6b. An accepted upgrade still gave some JSON keys other bytes](bugs/bug-TB6b-prints-miss-text-that-is-no-property.md)
 - [TB7. After an upgrade, a new growth counted events that were late in their own partition](bugs/bug-TB7-a-partition-from-level-two.md)
+- [TB7b. Kafka Connect's envelope blocked a key whose class has a builder](bugs/bug-TB7b-a-built-envelope-blocks.md)
 - [TB8. With steppingAtMost, a backlog over a growth sent sound events to the late topic](bugs/bug-TB8-steps-from-the-floor.md)
+- [TB8b. State under a key from a schema registry could not be read by the producer's bytes](bugs/bug-TB8b-a-registry-key-cannot-be-read.md)
 - [TC1. A key's processing-time timers saw the watermark go back](bugs/bug-TC1-timers-see-the-watermark-go-back.md)
 - [TC1b. Keys that were loaded ahead exhausted the heap](bugs/bug-TC1b-keys-loaded-ahead-exhaust-the-heap.md)
 - [TC2. A few hundred small records of one key and timestamp blocked a join or inTimeOrder for good](bugs/bug-TC2-small-records-with-large-results.md)
@@ -807,7 +815,14 @@
 - [TC5. Before the first watermark, state that a processing-time timer wrote expired at once](bugs/bug-TC5-state-expires-before-the-first-watermark.md)
 - [TC6. An upsert topic ended on a key's old value if the key left the cache in mid-commit](bugs/bug-TC6-an-upsert-goes-back-after-an-eviction.md)
 - [TD1. `replace-journal --go-back` waited for ever for a savepoint whose worker had died](bugs/bug-TD1-savepoint-with-no-copier.md)
+- [TD1b. After a reset for a lost tail, a re-keyed table went back to older rows](bugs/bug-TD1b-a-rewind-lets-older-changes-win.md)
 - [TD2. A new leader's autoscaler shrank a blocked job to the workers that were alive](bugs/bug-TD2-a-new-leader-shrinks-a-blocked-job.md)
+- [TD3. A job that ends at a time lost the rows of a compacted table that was made with `asTable()`](bugs/bug-TD3-an-end-at-a-time-hides-a-streams-rows.md)
+- [TD4. With `--until latest`, a `joinAsOf` of a quiet table gave no results](bugs/bug-TD4-an-idle-table-holds-events-at-the-end.md)
+- [TD5. A record that had just been reported as alone was paired after an upgrade](bugs/bug-TD5-a-reported-record-is-paired-after-an-upgrade.md)
+- [TD6. A job ended as a success although it had reported lost results](bugs/bug-TD6-an-end-hides-lost-results.md)
+- [TD7. After an upgrade that allows more lateness, `deduplicate` lets repeats through](bugs/bug-TD7-more-lateness-lets-repeats-through.md)
+- [TD8. If its input loses unread records, a job with `--until` waits in silence or reads later ones](bugs/bug-TD8-an-input-is-cut-short-of-its-end.md)
 - [TE1. Compaction during the first load of an `asTable()` gave a wrong join](bugs/bug-TE1-as-table-in-a-backlog.md)
 - [TE2. A late row was mapped once for each join](bugs/bug-TE2-late-row-mapped-twice.md)
 - [TE4. A join replaced the author's own `onLate`](bugs/bug-TE4-on-late-replaced.md)
@@ -900,6 +915,7 @@
 - [TW5. A deposed leader crashed on its successor's checkpoints](bugs/bug-TW5-deposed-leader-takes-another-range.md)
 - [TW6. After a growth, timing decided which events are late](bugs/bug-TW6-lateness-after-a-growth.md)
 - [TW7. After a move, a lookup behind a `join` sees later rows](bugs/bug-TW7-lookup-behind-a-join-that-starts-late.md)
+- [TWL1. The twins expected a late record to wait where it must not](bugs/bug-TWL1-the-twins-made-a-late-record-wait.md)
 - [TX1. A broadcast lookup behind a `join` forgot a slow clock](bugs/bug-TX1-a-lookup-behind-a-join-forgets-a-slow-clock.md)
 - [TX2. After an election, a broadcast lookup forgot a slow clock](bugs/bug-TX2-an-election-excuses-a-slow-clock.md)
 - [TX3. Once a broadcast table had been compacted, a short restart stopped the job](bugs/bug-TX3-an-old-gap-stops-a-restart.md)

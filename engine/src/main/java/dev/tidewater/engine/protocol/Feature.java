@@ -30,6 +30,12 @@ public enum Feature {
      */
     LOOKUP_CUTS(3),
 
+    /** Checkpoints and marks have their steps in a packed form. An older build would find none, and give timers earlier tables. */
+    PACKED_STEPS(4),
+
+    /** A checkpoint says which of the keys that it names have seen later tables than their range. An older build would skip that. */
+    KEYS_AHEAD(4),
+
     /** A range records since when it has read each broadcast table. An older build would take a new table to be as old as the others. */
     BACKFILL_BY_TABLE(4),
 
@@ -53,6 +59,15 @@ public enum Feature {
 
     /** A join orders the changes of every row, and their marks and its notes name their partitions. An older build would misread those. */
     ORDERED_ROWS(4),
+
+    /** So do the other operators that keep a table, whose stages then count as joins for their senders. An older build would never fire their timers. */
+    ORDERED_TABLES(4),
+
+    /** The join of a topic with itself holds records until it knows the order of their spellings. An older build would never release them. */
+    MERGED_SPELLINGS(4),
+
+    /** A mark says that a change is of a table's history, for an erasure that has just been added. An older build would take it for a late one. */
+    ERASED_HISTORY(4),
 
     /**
      * Controllers log the ends of the inputs, and a range that is behind takes its records' windows from them. A record on the way to a join

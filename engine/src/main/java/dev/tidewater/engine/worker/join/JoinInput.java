@@ -22,6 +22,7 @@ import dev.tidewater.engine.worker.input.InputQueue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -37,6 +38,10 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     /** An ordinary failover of the table's worker takes less. */
     private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /** Rows outlast a stall of the stream that is no longer than this, and its senders' return. */
+    private static final long COVERED_STALL_MILLIS =
+            SourceTime.LONGEST_DELIVERY.toMillis() - InputOutages.RECONNECT_MILLIS;
+
     private static final int HASH_BUCKETS = 2048;
 
     private final InputQueue input;
@@ -46,6 +51,7 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     private final SenderProgress stream;
     private final SenderProgress table;
     private final JoinRule rule;
+    private final BooleanSupplier mergesSpellings;
 
     /** The table's progress counts as soon as the changes before its mark have been applied. */
     private final SteppedTime appliedTable = new SteppedTime();
@@ -62,6 +68,10 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     /** No event that it holds, or has inherited, waits for a later time. */
     private long lastDueMillis;
 
+    /** Where the stream's progress last stood still for long, and when its senders were surely back. A new owner has missed all before its first mark. */
+    private long stalledAtMillis = WatermarkRule.NONE;
+
+    private long recoveredMillis = WatermarkRule.NONE;
     private boolean hadTurn;
 
     /** When, by both clocks, it was last seen to hold no event that had waited long. */
@@ -76,7 +86,9 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
             CoverageSink coverage,
             SenderProgress stream,
             SenderProgress table,
-            JoinRule rule) {
+            JoinRule rule,
+            BooleanSupplier mergesSpellings) {
+        this.mergesSpellings = mergesSpellings;
         this.input = input;
         this.lookup = lookup;
         this.clock = clock;
@@ -94,7 +106,12 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
 
     @Override
     public void onProgress(long offset, List<RangeWatermark> progress) {
+        long streamBefore = stream.readMillis();
         stream.onProgress(offset, progress);
+        if (stream.readMillis() > streamBefore + COVERED_STALL_MILLIS) {
+            stalledAtMillis = streamBefore < recoveredMillis ? stalledAtMillis : streamBefore;
+            recoveredMillis = stream.readMillis() + InputOutages.RECONNECT_MILLIS;
+        }
         long before = table.readMillis();
         table.onProgress(offset, progress);
         if (table.readMillis() > before) {
@@ -104,7 +121,9 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
 
     @Override
     public void onRecord(Records records, int index) {
-        if (isChange(records, index) && records.keyLengths()[index] >= 0) {
+        // Among spellings a change waits too, since it must not overtake an event.
+        boolean mayComeFirst = isChange(records, index) || lookup.joinsSpellingsOfOneKey();
+        if (mayComeFirst && records.keyLengths()[index] >= 0) {
             int hash = Keys.hash(records.data(), records.keyStarts()[index], records.keyLengths()[index]);
             if (input.range().slice().contains(hash)) {
                 changesEnd = records.offsets()[index] + 1;
@@ -118,8 +137,7 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
         InputBatch batch = input.headBatch();
         long readMillis = Envelope.sourceOf(batch.records(), input.headIndex()).readMillis();
         return !isPast(table.readMillis(), readMillis)
-                && !lookup.sides().sharesKeyOrder()
-                && !isChange(batch.records(), input.headIndex())
+                && (lookup.sides().sharesKeyOrder() ? mergesSpellings() : !isChange(batch.records(), input.headIndex()))
                 && nowNanos - batch.readNanos() < MAX_QUEUE_NANOS
                 && fetcher.readsOnFor(input);
     }
@@ -194,28 +212,29 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     }
 
     /**
-     * Counts a record as read just now if its reader's clock may be behind. That is so when nodes restart after the clock had leapt, and
-     * the marks from before the restart would then seem to be later than the record.
+     * See {@link SenderProgress#onThisClock}.
      *
      * @param heldUntilMillis the time that its key's held events wait for
      */
     SourceTime onThisClock(SourceTime source, boolean isChange, long heldUntilMillis) {
         clock.observeStored(heldUntilMillis);
-        long readMillis = source.readMillis();
-        boolean mayBeBehind = clock.precedesLeap(readMillis)
-                || readMillis + ProgressClock.TOLERANCE_MILLIS < (isChange ? table : stream).deliveredMillis();
-        return mayBeBehind && readMillis != WatermarkRule.NONE ? source.readAt(clock.nowMillis()) : source;
+        return (isChange ? table : stream).onThisClock(source);
     }
 
     /** Whether the row of the event at an offset has had every change that Kafka had acknowledged when the event was read. */
     boolean isRowComplete(int hash, long offset, SourceTime event) {
-        boolean mayChange = changesEndByHash[hash % HASH_BUCKETS] > offset;
+        boolean mayChange = changesEndByHash[hash % HASH_BUCKETS] > offset + 1;
         return isPast(mayChange ? appliedTable.advanceTo(input.position()) : table.readMillis(), event.readMillis());
     }
 
     /** See {@link Checkpoint#sweptDeletionMillis}. */
     public long sweptDeletionMillis() {
         return rule.deletions().latestMillis();
+    }
+
+    /** Whether its records go through {@link MergedSpellings}. */
+    boolean mergesSpellings() {
+        return mergesSpellings.getAsBoolean();
     }
 
     JoinRule rule() {
@@ -225,6 +244,11 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     /** Every event that is still to arrive was sent after this time. */
     long streamMillis() {
         return stream.deliveredMillis();
+    }
+
+    /** Takes a progress of the stream back to before an outage, as long as senders may still deliver what they have kept through that. */
+    long allowingForOutages(long progressMillis) {
+        return progressMillis < recoveredMillis ? Math.min(progressMillis, stalledAtMillis) : progressMillis;
     }
 
     long nowMillis() {
