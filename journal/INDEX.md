@@ -410,6 +410,7 @@
 - [FC3. A leader that dies in a savepoint can stop a job for several timeouts](bugs/bug-FC3-a-leader-that-dies-in-a-savepoint-stops-the-job.md)
 - [FC4. A backdated change beats a later one if it is read last](bugs/bug-FC4-a-backdated-change-wins-if-it-is-read-last.md)
 - [FK1. A range's other keys wait while a join by foreign key sends a large change](bugs/bug-FK1-other-keys-wait-for-a-large-change.md)
+- [FK2. In a re-keyed stage, the watermark went back after a late event](bugs/bug-FK2-a-late-event-raised-the-watermark.md)
 - [FL1. A backlog of a few seconds can move a quarter of a large job's state](bugs/bug-FL1-a-passing-backlog-moves-the-fleet.md)
 - [FL2. When many links to the brokers are slow, workers are fenced in vain](bugs/bug-FL2-slow-links-fence-many-workers.md)
 - [FL20. After a restart of thousands of workers, the controllers depose each other](bugs/bug-FL20-leaders-depose-each-other.md)

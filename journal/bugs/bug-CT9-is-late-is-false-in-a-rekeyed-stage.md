@@ -11,7 +11,7 @@ Behind the internal topic, the watermark is the lowest of all partitions. A call
 ## Fix
 A job's own function always gets `LateAtSource`, whether it is a whole stage or a step of a pipeline. To give it to the whole call would have been shorter, but windows, joins and erasures ask `isLate` to learn what has fired, and would then no longer hold a late record for its turn.
 
-The record says only that it was late, so `watermarkMillis()` is its time or the stage's watermark, and can be lower than its partition's.
+The first fix also raised `watermarkMillis()`, which is [FK2](bug-FK2-a-late-event-raised-the-watermark.md).
 
 ## Test
 `TruthfulAnswersTest.soItIsInARekeyedStage` and `andInAPipelinesFunctionThere`.

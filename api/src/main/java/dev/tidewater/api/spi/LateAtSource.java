@@ -6,7 +6,7 @@ import dev.tidewater.api.Timers;
 
 /**
  * The timers that a job's function is given in a {@linkplain KeyLayout#REKEYED re-keyed} stage, for an event that was late in its own
- * partition. The stage's watermark is the lowest of all partitions, so it may not show that yet. Operators that take late events need
+ * partition. The stage's watermark is the lowest of all partitions, so it may not show that yet. It is not raised, since it would fall again at the next call. Operators that take late events need
  * that lowest one, since it says what has fired. A job has no need of this class.
  */
 public record LateAtSource(Timers plain, long eventMillis) implements Timers {
@@ -26,7 +26,12 @@ public record LateAtSource(Timers plain, long eventMillis) implements Timers {
 
     @Override
     public long watermarkMillis() {
-        return Math.max(eventMillis, plain.watermarkMillis());
+        return plain.watermarkMillis();
+    }
+
+    @Override
+    public boolean isLate(long millis) {
+        return millis <= eventMillis || plain.isLate(millis);
     }
 
     @Override

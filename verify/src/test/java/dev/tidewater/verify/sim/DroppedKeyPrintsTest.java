@@ -57,7 +57,8 @@ class DroppedKeyPrintsTest extends StagedResults {
 
         List<String> refusals = refusalsOfOtherBytes();
 
-        KnownBug.expectFailure("FY5", "refusals", () -> assertThat(refusals).as("the refusals").isNotEmpty());
+        KnownBug.expectFailure(
+                "FY5", "refusals", () -> assertThat(refusals).as("the refusals").isNotEmpty());
     }
 
     private List<String> refusalsOfOtherBytes() {

@@ -32,6 +32,8 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a read or a call is told about offsets and time must fit the state that it sees. A value is its event time. */
 class TruthfulAnswersTest {
@@ -71,6 +73,26 @@ class TruthfulAnswersTest {
                 .to(RESULTS);
 
         assertThat(latenessOfThreeEvents(pipeline.job())).containsExactly("false", "false", "true");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andItsWatermarkNeverGoesBack(boolean hasLateTopic) {
+        StagedResults job = new StagedResults(Job.reading(INPUT, Spellings.ANY_CASE, TEXT)
+                .eventTime(
+                        hasLateTopic
+                                ? byValue().allowingLateness(Duration.ofSeconds(30))
+                                : EventTime.of(Long::parseLong, Duration.ZERO))
+                .writing(RESULTS)
+                .process((key, _, context) ->
+                        context.emit(RESULTS, key, "" + context.timers().watermarkMillis()))) {};
+        job.cluster.kafka().grow(INPUT, 2);
+        job.startOneWorker();
+
+        LongStream.of(20_000, 6_000, 21_000).forEach(millis -> job.write(INPUT, "key", "" + millis));
+        job.pass(10);
+
+        assertThat(job.healthyResults(3).stream().map(Long::parseLong).toList()).isSorted();
     }
 
     @Test

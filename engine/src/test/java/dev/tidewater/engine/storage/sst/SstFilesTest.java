@@ -289,12 +289,14 @@ class SstFilesTest {
             cells.put(name, new byte[1]);
         }
         List<String> keys = IntStream.range(0, 40).mapToObj(key -> "key" + key).toList();
-        List<SstView> layers = List.of(fold("long", keys.stream().map(key -> Cells.group(key, cells)).toList()));
+        List<SstView> layers = List.of(
+                fold("long", keys.stream().map(key -> Cells.group(key, cells)).toList()));
 
         assertThat(layers.getFirst().run().rootSize()).isLessThan(20_000);
         for (String key : keys) {
             for (byte[] name : cells.keySet()) {
-                assertThat(Cells.describe(files.read(layers, Cells.point(key, name)))).hasSize(1);
+                assertThat(Cells.describe(files.read(layers, Cells.point(key, name))))
+                        .hasSize(1);
             }
         }
     }

@@ -1,6 +1,5 @@
 package dev.tidewater.verify.sim.cluster;
 
-import java.util.function.UnaryOperator;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.engine.controller.Controller;
@@ -53,6 +52,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -249,7 +249,9 @@ public final class Cluster {
     }
 
     private Network edited(Network endpoint) {
-        return workersEditor.<Network>map(editor -> new Wiretap(endpoint, _ -> {}, editor)).orElse(endpoint);
+        return workersEditor
+                .<Network>map(editor -> new Wiretap(endpoint, _ -> {}, editor))
+                .orElse(endpoint);
     }
 
     private Network overheard(Machine controller, Network endpoint) {
