@@ -142,7 +142,9 @@ class StaleRowsInTableOperatorsTest {
             cluster.tap((_, ports) -> LogTap.through(ports, (_, method, arguments) -> {
                 if (method.getName().equals("readOn")
                         && isFirstPartitionSlow
-                        && arguments[0].equals(new Partition(ROWS, 0))) {
+                        && arguments[0] instanceof Partition partition
+                        && partition.topic().equals(ROWS)
+                        && partition.index() == 0) {
                     failLater(ports, arguments);
                     return null;
                 }
@@ -178,6 +180,8 @@ class StaleRowsInTableOperatorsTest {
         /** One partition cannot be read for a while, so some rows' second changes come long before their first. */
         void overtakeTheFirstChanges(Consumer<String> secondChange) {
             isFirstPartitionSlow = true;
+            // The read that is under way must end first.
+            pass(3);
             KEYS.forEach(key -> write(ROWS, key, key + " 1"));
             pass(2);
             KEYS.forEach(secondChange);
