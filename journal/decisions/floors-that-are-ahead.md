@@ -8,7 +8,7 @@ A retry, a backfill and a timer in a gap see further than their range has come, 
 | --- | --- |
 | Evict the lowest floor and not the oldest | A kill still gives the highest to all. |
 | A cell in the key's state | It has no limit, and is the only whole cure. But a stage with no timers can never delete it. A stateless job would keep a cell for every key of its backfill for good, and a stage that is not keyed has nowhere to put it. It would need level 4. It was not built. |
-| Keep those floors apart, and list their hashes in each commit. Chosen | It needs no new level, since 47b3386f1 reads such a list as it reads a handover's. It leaves nothing behind. It has [a limit](../bugs/bug-OD8b-too-many-keys-ahead.md). |
+| Keep those floors apart, and list their hashes in each commit. Chosen | 47b3386f1 reads such a list as it reads a handover's. Only the flag that keeps them ahead under the next owner needs level 4. It leaves nothing behind. It has [a limit](../bugs/bug-OD8b-too-many-keys-ahead.md). |
 
 ## The rule
 Each call has a cut *in order*: its record's, its step's or its poll's. What it sees beyond that is ahead. The key stops being ahead once a call in order has come as far.

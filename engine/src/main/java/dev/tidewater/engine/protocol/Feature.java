@@ -30,6 +30,12 @@ public enum Feature {
      */
     LOOKUP_CUTS(3),
 
+    /** Checkpoints and marks have their steps in a packed form. An older build would find none, and give timers earlier tables. */
+    PACKED_STEPS(4),
+
+    /** A checkpoint says which of the keys that it names have seen later tables than their range. An older build would skip that. */
+    KEYS_AHEAD(4),
+
     /** A range records since when it has read each broadcast table. An older build would take a new table to be as old as the others. */
     BACKFILL_BY_TABLE(4),
 

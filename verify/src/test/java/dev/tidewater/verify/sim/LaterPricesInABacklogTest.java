@@ -27,6 +27,7 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.TurnFloors;
 import dev.tidewater.verify.sim.StagedLookups.Priced;
+import dev.tidewater.verify.sim.cluster.Machine;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -35,12 +36,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** All clocks are right and a controller sees every record arrive, so each lookup of a backlog must see the broadcast table of its own time. */
 class LaterPricesInABacklogTest {
     private static final String LATER = "results with a later price";
     private static final String BLOCKS = "blocks";
+    private static final String AT_ITS_KEY = "at its key";
     private static final String NEW = "new";
 
     private final AtomicBoolean isMended = new AtomicBoolean();
@@ -52,9 +55,31 @@ class LaterPricesInABacklogTest {
 
     @Test
     void norInABacklog() {
-        List<Priced> wrong = pricedBehindAnIdleTable(StagedResults::whileTheWorkersAreAway);
+        assertNone(pricedBehindAnIdleTable(StagedResults::whileTheWorkersAreAway));
+    }
 
-        KnownBug.expectFailure("OD6", LATER, () -> assertNone(wrong));
+    @Test
+    void norIfItsWorkerDiesAgainBeforeTheTableCountsAsIdle() {
+        assertNone(pricedBehindAnIdleTable((job, sends) -> {
+            job.cluster.workers().forEach(Machine::kill);
+            sends.run();
+            job.cluster.workers().forEach(job.cluster::boot);
+            job.pass(10);
+            job.whileTheWorkersAreAway(() -> {});
+        }));
+    }
+
+    @Test
+    void timersThatIdlenessFiresAfterAnOutageHaveThePricesOfTheirTimes() {
+        assertNone(remindedByIdleness(StagedResults::whileTheWorkersAreAway));
+    }
+
+    @Test
+    void soTheyDoAfterAFullStop() {
+        assertNone(remindedByIdleness((job, sends) -> job.whileAway(
+                Stream.concat(job.cluster.workers().stream(), job.cluster.controllers().stream())
+                        .toList(),
+                sends)));
     }
 
     @Test
@@ -180,9 +205,7 @@ class LaterPricesInABacklogTest {
 
     @Test
     void alsoIfTheirRangeMovedMeanwhile() {
-        List<Priced> wrong = pricedAfterABlock(8);
-
-        KnownBug.expectFailure("OD10", LATER, () -> assertNone(wrong));
+        assertNone(pricedAfterABlock(8));
     }
 
     @Test
@@ -215,6 +238,26 @@ class LaterPricesInABacklogTest {
                 .skip(63)
                 .filter(result -> result.priceMillis() > result.dueMillis() + 5_000)
                 .toList();
+    }
+
+    /** Twenty timers fall due in the outage, each in the middle of a round. */
+    private static List<Priced> remindedByIdleness(BiConsumer<StagedLookups, Runnable> during) {
+        EventTime<String> idling = EventTime.<String>ofRecords(Duration.ZERO).idleAfter(Duration.ofMillis(100));
+        StagedLookups job = new StagedLookups(StagedLookups.pricing(
+                pipeline -> pipeline.from(Job.reading(INPUT, TEXT, TEXT).eventTime(idling))
+                        .byKey()
+                        .process("reminders", new Reminding())));
+        job.setThePrice();
+        job.startOneWorker();
+        job.rounds(60, () -> {});
+        for (int round = 5; round < 25; round++) {
+            long dueMillis = job.nowMillis() + 1_000 * round + StagedLookups.HALF_A_ROUND_MILLIS;
+            job.write(INPUT, "" + dueMillis, AT_ITS_KEY);
+        }
+        job.pass(2);
+        during.accept(job, () -> job.rounds(30, () -> {}));
+
+        return job.mispriced(20);
     }
 
     /** The function throws while an event's row is missing. */
@@ -337,11 +380,13 @@ class LaterPricesInABacklogTest {
         return !event.endsWith(BLOCKS);
     }
 
-    /** Gives its key, which is a time, just after each event's own. */
+    /** Gives its key, which is a time, just after each event's own time or at that one. */
     private record Reminding() implements ProcessFunction<String, String, String> {
         @Override
         public void process(String key, String event, Context context, Consumer<String> out) {
-            context.timers().set(Timer.inEventTime(context.timestampMillis() + 1));
+            context.timers()
+                    .set(Timer.inEventTime(
+                            event.equals(AT_ITS_KEY) ? Long.parseLong(key) : context.timestampMillis() + 1));
         }
 
         @Override
