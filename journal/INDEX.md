@@ -736,6 +736,7 @@
 - [RD1. A merge and a restart give a range that is behind later broadcast rows](bugs/bug-RD1-a-merge-and-a-restart-give-later-rows.md)
 - [RD2. A change that Kafka held up hides later changes of another spelling](bugs/bug-RD2-a-held-change-hides-later-ones.md)
 - [RD3. A follower's stall of 2 s stops a `join`](bugs/bug-RD3-a-followers-stall-stops-a-join.md)
+- [RD3b. A follower's stall stops a `join` if its worker is away meanwhile](bugs/bug-RD3b-a-followers-stall-while-the-worker-is-away.md)
 - [RD4. A dead broker stops a `join` that has two senders](bugs/bug-RD4-a-dead-broker-stops-a-join.md)
 - [RD5. Behind a `keyBy`, `status` says healthy for a while in an old backlog](bugs/bug-RD5-an-old-backlog-passes-for-healthy.md)
 - [RP13. An empty fetch from tiered storage was taken for compaction](bugs/bug-RP13-empty-fetch-from-tiered-storage.md)

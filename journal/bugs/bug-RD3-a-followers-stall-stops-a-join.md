@@ -13,7 +13,7 @@ While the end of a join's stream stands still, its worker has `FollowerWatch` ti
 
 **The cost.** For a topic with a quiet partition, each of its workers makes up to five such surveys a second.
 
-**What stays.** Controllers do not time followers. If the stall falls into a worker's absence, the join still asks.
+**What stays.** Controllers do not time followers. If the stall falls into a worker's absence, the join still asks: [RD3b](bug-RD3b-a-followers-stall-while-the-worker-is-away.md).
 
 ## Test
 `NeedlessQuestionsTest.alsoAfterOneOfTwoSeconds`.

@@ -137,7 +137,7 @@ public final class StageLayout {
                 .filter(spec -> spec.name().equals(name) && (JoinState.isKeptBy(stage) || isOfTurns))
                 .findAny()
                 .map(spec -> new State(spec, Optional.empty()));
-        state.ifPresent(_ -> keepsRecordBytes = true);
+        state.filter(_ -> !JoinState.isNote(name)).ifPresent(_ -> keepsRecordBytes = true);
         return state;
     }
 

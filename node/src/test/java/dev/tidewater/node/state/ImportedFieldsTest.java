@@ -547,6 +547,31 @@ class ImportedFieldsTest {
     }
 
     @Test
+    void theNotesOfAJoinOfTablesDoNotBindItsRowsToTheirFormat() throws IOException {
+        Job job = joiningTablesOf(JsonCodec.of(Bill.class));
+        String note =
+                "{'type':'entry','stage':'f','key':'ann','state':'\\u0001join.notes','at':{'base64':'AA=='},'value':{'base64':'AQ=='}}"
+                        .replace('\'', '"');
+        Job changed = joiningTablesOf(JsonCodec.of(Renamed.class));
+
+        String export = export(write(job, note), job);
+
+        assertThat(export(write(changed, export), changed)).contains("join.notes");
+    }
+
+    private static Job joiningTablesOf(Codec<?> rows) {
+        Pipeline pipeline = new Pipeline();
+        pipeline.table(Job.reading("in", Codecs.STRING, rows))
+                .join(
+                        "f",
+                        pipeline.table(Job.reading("other", Codecs.STRING, Codecs.STRING)),
+                        (_, other) -> other,
+                        Codecs.STRING)
+                .changes();
+        return pipeline.job();
+    }
+
+    @Test
     void aJoinsNoteThatThereWasNoRowComesBack() throws IOException {
         Pipeline pipeline = new Pipeline();
         pipeline.from(timed("in")

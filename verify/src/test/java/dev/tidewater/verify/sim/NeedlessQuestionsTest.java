@@ -38,6 +38,15 @@ class NeedlessQuestionsTest {
     }
 
     @Test
+    void alsoIfTheWorkerIsAwayMeanwhile() {
+        Joining job = new Joining();
+        job.whileTheWorkersAreAway(() -> job.stallFollowersFor(2_000));
+        List<String> problems = job.problemsAtLast();
+
+        KnownBug.expectFailure("RD3b", "order-join", () -> assertThat(problems).isEmpty());
+    }
+
+    @Test
     void aJoinGoesOnAfterABrokerHasDied() {
         assertThat(problemsAfterABrokerDies(6)).isEmpty();
     }
@@ -122,12 +131,7 @@ class NeedlessQuestionsTest {
 
     private static List<String> problemsAfterFollowersStallFor(long millis) {
         Joining job = new Joining();
-        Runnable mend = job.cluster.kafka().stallReplicationOf(new Partition(INPUT, 0));
-        job.only(INPUT).writeStray(new Entry(TEXT.encode("key"), TEXT.encode("event"), List.of()));
-        job.passMillis(millis / 2);
-        job.write(ROWS, "key", "second");
-        job.passMillis(millis / 2);
-        mend.run();
+        job.stallFollowersFor(millis);
         return job.problemsAtLast();
     }
 
@@ -203,6 +207,15 @@ class NeedlessQuestionsTest {
             Set<String> hosts = cluster.machines().stream().map(Machine::host).collect(Collectors.toSet());
             Runnable mend = world.weather().cut(hosts, Set.of(Weather.KAFKA));
             pass(seconds);
+            mend.run();
+        }
+
+        void stallFollowersFor(long millis) {
+            Runnable mend = cluster.kafka().stallReplicationOf(new Partition(INPUT, 0));
+            only(INPUT).writeStray(new Entry(TEXT.encode("key"), TEXT.encode("event"), List.of()));
+            passMillis(millis / 2);
+            write(ROWS, "key", "second");
+            passMillis(millis / 2);
             mend.run();
         }
 

@@ -422,6 +422,11 @@ public final class JoinState {
         return stage.tableLookup() != null || !stage.ordersRowsFrom().isEmpty();
     }
 
+    /** Whether it only says where a row's changes lay in Kafka, and so holds whatever their format. */
+    public static boolean isNote(String stateName) {
+        return stateName.equals(NOTES.name()) || stateName.equals(LATEST_CHANGE.name());
+    }
+
     /** Whether any stage behind a {@code keyBy} may have it, with or without a join. */
     public static boolean isOfTurns(String stateName) {
         return stateName.startsWith(WAITING.name());
