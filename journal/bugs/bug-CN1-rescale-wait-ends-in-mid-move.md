@@ -9,7 +9,7 @@ It was found in an outside test of 47b3386f1, on real processes. A late worker j
 `Planning.follow` returns at any later plan, also one that only carries the same order on, and the exit code is then that of success.
 
 ## Fix
-The command follows later plans until one has finished, since each inherits what was on its way. A `rescale` fails with 1 if a later plan wants another size.
+The command follows later plans until one has finished, since each inherits what was on its way. A `rescale` fails with 1 if a later plan wants another size. So does a drain whose worker has been called back, which our first fix missed (FK4).
 
 ## Test
-`WaitForAPlanTest.alsoIfALateWorkerCausesAnotherPlan` and `itFailsIfAnotherOrderHasChangedTheSize`.
+`WaitForAPlanTest.alsoIfALateWorkerCausesAnotherPlan`, `itFailsIfAnotherOrderHasChangedTheSize` and `aDrainFailsIfItsWorkerIsCalledBack`.

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -46,10 +45,10 @@ final class Planning {
     @Mixin
     private Output output;
 
-    /** @param size the number of workers that the command asks for, if it does */
+    /** @param overruling says how a later plan has undone what the command asks for, if it has */
     void carryOut(
             Target target,
-            OptionalInt size,
+            Function<Status, Optional<String>> overruling,
             Function<RemoteJob, Preview> preview,
             Function<RemoteJob, Planned> command) {
         RemoteJob job = target.job();
@@ -68,7 +67,7 @@ final class Planning {
                         Words.count(planned.movedRanges(), "range"),
                         Words.bytes(planned.movedBytes()),
                         shortfall(planned.missingWorkers(), "it grows as more become ready"));
-        Optional<JobStatus.Plan> last = wait ? Optional.of(follow(job, planned.plan(), size)) : Optional.empty();
+        Optional<JobStatus.Plan> last = wait ? Optional.of(follow(job, planned.plan(), overruling)) : Optional.empty();
         Optional<JobStatus.Plan> replacement = last.filter(plan -> plan.number() > planned.plan());
         if (wait) {
             target.local().ifPresent(cluster -> cluster.awaitExits(before, job));
@@ -95,7 +94,7 @@ final class Planning {
     }
 
     /** A later plan, such as a failover's, inherits whatever was still on its way, so only its end shows that all has landed. */
-    private JobStatus.Plan follow(RemoteJob job, long number, OptionalInt size) {
+    private JobStatus.Plan follow(RemoteJob job, long number, Function<Status, Optional<String>> overruling) {
         Set<String> problemsShown = new HashSet<>();
         Progress progress = new Progress();
         Poll poll = new Poll(timeout);
@@ -104,13 +103,10 @@ final class Planning {
                 Status status = job.status(timeout.compareTo(DURING_PLAN) < 0 ? timeout : DURING_PLAN);
                 status.problems().stream().filter(problemsShown::add).forEach(problem -> line.keep("  ! " + problem));
                 JobStatus.Plan plan = status.plan();
-                if (plan.number() > number && status.wantedWorkers() != size.orElse(status.wantedWorkers())) {
-                    throw new ProblemException("plan %d has been overruled: since plan %d (%s), the job wants %s"
-                            .formatted(
-                                    number,
-                                    plan.number(),
-                                    plan.reason(),
-                                    Words.count(status.wantedWorkers(), "worker")));
+                Optional<String> undone = overruling.apply(status).filter(_ -> plan.number() > number);
+                if (undone.isPresent()) {
+                    throw new ProblemException("plan %d has been overruled: since plan %d (%s), %s"
+                            .formatted(number, plan.number(), plan.reason(), undone.get()));
                 }
                 if (plan.number() >= number && plan.finished()) {
                     return plan;

@@ -1,9 +1,10 @@
 package dev.tidewater.node.cli;
 
+import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.node.document.Repartition;
+import dev.tidewater.node.document.Status;
 import dev.tidewater.node.problem.ProblemException;
 import java.util.Optional;
-import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -41,6 +42,15 @@ final class RepartitionCommand implements Runnable {
             throw new ProblemException(String.valueOf(e.getMessage()), e);
         }
         planning.carryOut(
-                target, OptionalInt.empty(), job -> job.previewRepartition(request), job -> job.repartition(request));
+                target, this::recallIn, job -> job.previewRepartition(request), job -> job.repartition(request));
+    }
+
+    /** A drained worker is called back if its ranges have nowhere else to go. */
+    private Optional<String> recallIn(Status status) {
+        return status.workers().stream()
+                .filter(worker -> action.equals("drain") && worker.id().equals(subject))
+                .filter(worker -> worker.is(JobStatus.Role.ACTIVE))
+                .findAny()
+                .map(worker -> worker.id() + " is at work again");
     }
 }

@@ -1,7 +1,7 @@
 package dev.tidewater.node.cli;
 
 import dev.tidewater.node.problem.ProblemException;
-import java.util.OptionalInt;
+import java.util.Optional;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,7 +35,9 @@ final class RescaleCommand implements Runnable {
         }
         planning.carryOut(
                 target,
-                OptionalInt.of(workers),
+                status -> Optional.of(status.wantedWorkers())
+                        .filter(wanted -> wanted != workers)
+                        .map(wanted -> "the job wants " + Words.count(wanted, "worker")),
                 job -> job.previewRescale(workers),
                 job -> target.local()
                         .map(cluster -> cluster.rescale(workers, job))

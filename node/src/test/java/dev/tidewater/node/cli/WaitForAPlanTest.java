@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Readiness;
+import dev.tidewater.engine.protocol.TermCounters;
+import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.node.document.Json;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Status;
@@ -17,6 +21,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** {@code rescale --wait} against a node whose statuses are scripted. */
@@ -40,16 +45,26 @@ class WaitForAPlanTest {
 
     @Test
     void itFailsIfAnotherOrderHasChangedTheSize() throws IOException {
-        assertThat(exitCodeOfARescaleTo(5, ORDERED + 1)).isEqualTo(Exit.FAILED.code());
+        assertThat(exitCodeOf(ORDERED + 1, "rescale", "5")).isEqualTo(Exit.FAILED.code());
+    }
+
+    @Test
+    void aDrainFailsIfItsWorkerIsCalledBack() throws IOException {
+        assertThat(exitCodeOf(ORDERED + 1, "repartition", "drain", "w1")).isEqualTo(Exit.FAILED.code());
+    }
+
+    @Test
+    void andNotIfItHasLeft() throws IOException {
+        assertThat(exitCodeOf(ORDERED + 1, "repartition", "drain", "w2")).isZero();
     }
 
     private boolean claimsSuccessInMidMove(long lastPlan) throws IOException {
-        assertThat(exitCodeOfARescaleTo(4, lastPlan)).isZero();
+        assertThat(exitCodeOf(lastPlan, "rescale", "4")).isZero();
         return plans.size() > 1;
     }
 
-    /** The job always says that it wants four workers. */
-    private int exitCodeOfARescaleTo(int workers, long lastPlan) throws IOException {
+    /** The job always says that it wants four workers, and that w1 is at work. */
+    private int exitCodeOf(long lastPlan, String... command) throws IOException {
         plans.addAll(List.of(
                 plan(ORDERED - 1, true),
                 plan(ORDERED, false),
@@ -57,18 +72,18 @@ class WaitForAPlanTest {
                 plan(lastPlan, false),
                 plan(lastPlan, true)));
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        node.createContext("/v1/rescale", exchange -> send(exchange, new Planned(ORDERED, 6, 1 << 20, 1)));
+        for (String path : List.of("/v1/rescale", "/v1/repartition")) {
+            node.createContext(path, exchange -> send(exchange, new Planned(ORDERED, 6, 1 << 20, 1)));
+        }
         node.createContext(
                 "/v1/status",
                 exchange -> send(exchange, statusWith(plans.size() > 1 ? plans.remove() : plans.element())));
         node.start();
         try {
-            int code = Commands.execute(
-                    "rescale",
-                    String.valueOf(workers),
-                    "--wait",
-                    "--url",
-                    "http://127.0.0.1:" + node.getAddress().getPort());
+            Stream<String> options = Stream.of(
+                    "--wait", "--url", "http://127.0.0.1:" + node.getAddress().getPort());
+            int code =
+                    Commands.execute(Stream.concat(Stream.of(command), options).toArray(String[]::new));
             assertThat(plans).as("the statuses that were not asked for").hasSizeLessThan(3);
             return code;
         } finally {
@@ -90,7 +105,13 @@ class WaitForAPlanTest {
                 new JobStatus.Capacity("by hand", 4, Optional.empty()),
                 true,
                 plan,
-                List.of(),
+                List.of(new JobStatus.Worker(
+                        new WorkerInfo("w1", new Address("host:1"), "", 1, ""),
+                        new Term(1),
+                        JobStatus.Role.ACTIVE,
+                        Readiness.WARM,
+                        List.of(),
+                        new TermCounters().toCounters(0, 0, 0))),
                 List.of(),
                 List.of(),
                 List.of(),
