@@ -51,6 +51,40 @@ class DroppedVersionsTest {
     }
 
     @Test
+    void soDoItsWindows() {
+        start(StagedLookups.pricingWindows(), 4, 1);
+        long backlogMillis = job.nowMillis() + 2_000;
+
+        job.whileTheWorkersAreAway(this::sendABacklog);
+
+        List<StagedLookups.Priced> windows = job.priced(job.results().size()).stream()
+                .filter(window -> window.dueMillis() > backlogMillis)
+                .toList();
+        assertThat(windows)
+                .hasSizeGreaterThanOrEqualTo(ROUNDS - 1)
+                .noneMatch(window -> window.isLater() || window.hasMissedAChange());
+    }
+
+    @Test
+    void andCallsThatListTheTable() {
+        Job listing = Job.reading(StagedLookups.INPUT, StagedLookups.TEXT, StagedLookups.TEXT)
+                .readingBroadcast(StagedLookups.PRICES)
+                .writing(StagedLookups.RESULTS)
+                .process((key, sent, context) -> {
+                    String price = context.rows(StagedLookups.PRICES)
+                            .entries()
+                            .getLast()
+                            .getValue();
+                    context.emit(StagedLookups.RESULTS, key, sent + " " + price);
+                });
+        start(listing, 4, 3);
+
+        job.whileTheWorkersAreAway(this::sendABacklog);
+
+        assertAllAreRight();
+    }
+
+    @Test
     void alsoAfterAnOperatorHasChosenTimestamps() {
         start(StagedLookups.pricingEvents(), 4, 1);
         job.order(new Remedy.OrderJoin(StagedLookups.INPUT, JoinOrder.STAMPS));
@@ -125,8 +159,12 @@ class DroppedVersionsTest {
     private void sendABacklog() {
         job.rounds(ROUNDS, () -> {
             List.of(job.keyIn(0, 2), job.keyIn(1, 2)).forEach(job::use);
-            IntStream.range(0, 8).forEach(row -> job.write(StagedLookups.ROWS, "large" + row, LARGE_ROW));
+            changeLargeRows();
         });
+    }
+
+    private void changeLargeRows() {
+        IntStream.range(0, 8).forEach(row -> job.write(StagedLookups.ROWS, "large" + row, LARGE_ROW));
     }
 
     private void assertAllAreRight() {
