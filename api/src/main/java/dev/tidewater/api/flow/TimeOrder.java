@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -107,6 +108,11 @@ final class TimeOrder<K, V> implements Operator<K, V> {
     }
 
     @Override
+    public List<String> ordersRowsFrom() {
+        return operator.ordersRowsFrom();
+    }
+
+    @Override
     public void standBeside(Set<String> operatorsStates, Stage<?, ?> stage) {
         operator.standBeside(operatorsStates, stage);
     }
@@ -169,6 +175,20 @@ final class TimeOrder<K, V> implements Operator<K, V> {
 
     LateChanges<V> changes() {
         return changes;
+    }
+
+    /** Drops a record and returns it, unless its instant has begun. */
+    Optional<V> take(Position position, Context context) {
+        Optional<V> value = Optional.ofNullable(context.state(waiting).get(position));
+        drop(position, context);
+        return value;
+    }
+
+    /** The instant must be after the watermark. */
+    void dropAt(long millis, Predicate<V> isDropped, Context context) {
+        context.state(waiting).entries(Position.firstOf(millis), Position.firstOf(millis + 1)).stream()
+                .filter(entry -> isDropped.test(entry.getValue()))
+                .forEach(entry -> drop(entry.getKey(), context));
     }
 
     void drop(Position position, Context context) {

@@ -24,7 +24,12 @@ import org.jspecify.annotations.Nullable;
  * forwarded here and nowhere else. A job has no need of this class.
  */
 public abstract class ForwardingContext
-        implements Context, SourceMark.Carrier, SkippedTimer.Carrier, LateAtSource.Carrier, StoredFormats {
+        implements Context,
+                SourceMark.Carrier,
+                RowChange.Carrier,
+                SkippedTimer.Carrier,
+                LateAtSource.Carrier,
+                StoredFormats {
     protected final Context plain;
 
     protected ForwardingContext(Context plain) {
@@ -102,6 +107,11 @@ public abstract class ForwardingContext
     @Override
     public void setSourceMark(Optional<SourceMark> mark) {
         SourceMark.set(plain, mark);
+    }
+
+    @Override
+    public Optional<RowChange> rowChange(boolean isDeletion) {
+        return RowChange.of(plain, isDeletion);
     }
 
     @Override

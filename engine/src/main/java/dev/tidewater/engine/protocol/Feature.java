@@ -30,6 +30,15 @@ public enum Feature {
      */
     LOOKUP_CUTS(3),
 
+    /** Checkpoints and marks have their steps in a packed form. An older build would find none, and give timers earlier tables. */
+    PACKED_STEPS(4),
+
+    /** A checkpoint says which of the keys that it names have seen later tables than their range. An older build would skip that. */
+    KEYS_AHEAD(4),
+
+    /** In a gap, a timer in event time sees the cut that the timestamp of the record which fires it has chosen. An older build shows it the gap's end. */
+    TIMERS_BY_STAMPS(4),
+
     /** A range records since when it has read each broadcast table. An older build would take a new table to be as old as the others. */
     BACKFILL_BY_TABLE(4),
 
@@ -54,11 +63,26 @@ public enum Feature {
     /** A join orders the changes of every row, and their marks and its notes name their partitions. An older build would misread those. */
     ORDERED_ROWS(4),
 
+    /** So do the other operators that keep a table, whose stages then count as joins for their senders. An older build would never fire their timers. */
+    ORDERED_TABLES(4),
+
+    /** The join of a topic with itself holds records until it knows the order of their spellings. An older build would never release them. */
+    MERGED_SPELLINGS(4),
+
+    /** A mark says that a change is of a table's history, for an erasure that has just been added. An older build would take it for a late one. */
+    ERASED_HISTORY(4),
+
     /**
      * Controllers log the ends of the inputs, and a range that is behind takes its records' windows from them. A record on the way to a join
      * then says when it arrived as well as when it was read, which an older build would misread.
      */
     TICKS(3),
+
+    /**
+     * A tick says how long its writer waited for Kafka, a worker writes ticks while its input grows with no leader, and the status names gaps.
+     * An older build would take a slow Kafka for a gap.
+     */
+    WATCHED_WINDOWS(4),
 
     /** A control log that is full of late ends moves them to the store. An older build would not look for those terms' late batches. */
     FILED_ENDS(3),
@@ -110,6 +134,12 @@ public enum Feature {
      * refuse the job.
      */
     KEY_LAYOUTS(3),
+
+    /** A source that has had no state is re-keyed by the change of the graph that gives it some. An older build would not pass its ranges to the front. */
+    REKEYED_SOURCES(4),
+
+    /** Commits say how far a re-keyed stage has come in its senders' topic. An older build would keep those offsets, and not advance them. */
+    SENT_OFFSETS(4),
 
     /** A job that begins empty writes its keys in their canonical form. An older build would find no state under a tree that it left unsorted. */
     CANONICAL_KEYS(3),

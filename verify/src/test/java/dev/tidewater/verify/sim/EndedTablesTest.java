@@ -9,6 +9,7 @@ import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.starts.EndOrder;
 import dev.tidewater.engine.controller.starts.InputStarts;
@@ -159,6 +160,33 @@ class EndedTablesTest {
     }
 
     @Test
+    void itsOwnRowsStillTakeItFurther() {
+        Pipeline pipeline = new Pipeline();
+        EventTime<String> ahead = EventTime.<String>of(Long::parseLong, Duration.ZERO)
+                .allowingFutureTimes()
+                .lateTo("late");
+        pipeline.from(Job.reading(USES, Codecs.STRING, Codecs.STRING).eventTime(ahead))
+                .byKey()
+                .joinAsOf(
+                        "named",
+                        pipeline.table(Job.reading(QUIET, Codecs.STRING, Codecs.STRING)
+                                .eventTime(ahead.idleAfter(Duration.ofSeconds(5)))),
+                        (_, row) -> row.isPresent() ? "joined" : "alone")
+                .to(ROWS);
+        job = pipeline.job();
+        long laterMillis = world.timeline().wallMillis() + 30_000;
+        for (long millis : List.of(laterMillis, laterMillis + 2_000)) {
+            send(QUIET, "bob", "" + millis);
+            send(USES, "bob", "" + (millis + 1_000));
+        }
+
+        create(Map.of());
+
+        assertThat(run()).contains(ENDED);
+        assertThat(rows).containsExactly("joined");
+    }
+
+    @Test
     void aJobThatHasLostResultsEndsOnlyOnceThatIsAccepted() {
         job = Job.reading(USES, Codecs.STRING, Codecs.STRING).writing(ROWS).process((key, use, context) -> {
             if (use.equals(blockingUse)) {
@@ -186,6 +214,23 @@ class EndedTablesTest {
         assertThat(status).contains("accept-loss").doesNotContain(BLOCKED, ENDED);
 
         awaitStatus(() -> client.remedy(new Remedy.AcceptLoss(), true, _ -> {}), ENDED);
+    }
+
+    @Test
+    void aJobWhoseInputIsCutShortOfItsEndReadsNoLaterRecord() {
+        job = Job.reading(USES, Codecs.STRING, Codecs.STRING)
+                .writing(ROWS)
+                .process((key, use, context) -> context.emit(ROWS, key, use));
+        send(USES, "bob", "kept");
+        send(USES, "bob", "lost");
+        create(Map.of());
+        assertThat(cluster.kafka().partitions(USES).getFirst().electUncleanly(1, (_, _) -> {}))
+                .isOne();
+        send(USES, "bob", "too late");
+
+        run();
+
+        KnownBug.expectFailure("TD8", "too late", () -> assertThat(rows).doesNotContain("too late"));
     }
 
     private static Stage.Builder<String, String> timed(String topic, Optional<Duration> idleAfter) {

@@ -16,7 +16,6 @@ import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.spi.StoredExpiry;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request;
@@ -33,6 +32,8 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a read or a call is told about offsets and time must fit the state that it sees. A value is its event time. */
 class TruthfulAnswersTest {
@@ -48,12 +49,7 @@ class TruthfulAnswersTest {
 
     @Test
     void alsoInARekeyedStage() {
-        long offset = offsetAfterTenRecords(Spellings.ANY_CASE);
-
-        KnownBug.expectFailure(
-                "CT7b",
-                "the offset",
-                () -> assertThat(offset).as("the offset of the answer").isEqualTo(10));
+        assertThat(offsetAfterTenRecords(Spellings.ANY_CASE)).isEqualTo(10);
     }
 
     @Test
@@ -77,6 +73,26 @@ class TruthfulAnswersTest {
                 .to(RESULTS);
 
         assertThat(latenessOfThreeEvents(pipeline.job())).containsExactly("false", "false", "true");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andItsWatermarkNeverGoesBack(boolean hasLateTopic) {
+        StagedResults job = new StagedResults(Job.reading(INPUT, Spellings.ANY_CASE, TEXT)
+                .eventTime(
+                        hasLateTopic
+                                ? byValue().allowingLateness(Duration.ofSeconds(30))
+                                : EventTime.of(Long::parseLong, Duration.ZERO))
+                .writing(RESULTS)
+                .process((key, _, context) ->
+                        context.emit(RESULTS, key, "" + context.timers().watermarkMillis()))) {};
+        job.cluster.kafka().grow(INPUT, 2);
+        job.startOneWorker();
+
+        LongStream.of(20_000, 6_000, 21_000).forEach(millis -> job.write(INPUT, "key", "" + millis));
+        job.pass(10);
+
+        assertThat(job.healthyResults(3).stream().map(Long::parseLong).toList()).isSorted();
     }
 
     @Test

@@ -225,7 +225,7 @@ public final class CommonTurn {
         return context.job().stages().stream()
                 .filter(stage -> purpose == Purpose.DRAIN || leadsTo(stage, this::takesTurns))
                 .flatMap(stage -> Optional.ofNullable(stage.tableLookup()).stream())
-                .filter(lookup -> !lookup.sides().sharesKeyOrder())
+                .filter(lookup -> !lookup.sides().sharesKeyOrder() || lookup.joinsSpellingsOfOneKey())
                 .anyMatch(lookup ->
                         leadsTo(source, stage -> lookup.sides().table().contains(stage.name())));
     }

@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
@@ -15,13 +16,19 @@ import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.time.ticks.AnswerTimes;
+import dev.tidewater.engine.worker.input.FollowerWatch;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.ticks.InputOrder;
 import dev.tidewater.engine.worker.ticks.Reading;
 import dev.tidewater.engine.worker.ticks.RecordWindows;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The progress of a range that reads one of the job's inputs. It has come to a time once it has reached an end of each of its sources that
@@ -43,8 +50,14 @@ public final class ConfirmedEnds implements InputProgress {
     private final RecordWindows windows;
     private final Optional<EndConfirmation> inherited;
 
-    /** When a round first found the last question open. It counts from there, so that a pause of this worker is no outage of Kafka. */
-    private long awaitedFromMillis = Long.MAX_VALUE;
+    /** It runs from when a round first found the last question open, so that a pause of this worker is no outage of Kafka. */
+    private AnswerTimes.@Nullable Stopwatch overdue;
+
+    /** By partition, the last end that was confirmed. */
+    private final Map<Integer, Long> lastEnds = new HashMap<>();
+
+    /** Whether one of them has been confirmed twice since the last round. */
+    private boolean standsStill;
 
     private int openQuestions;
     private boolean isOwed;
@@ -79,8 +92,12 @@ public final class ConfirmedEnds implements InputProgress {
     public void ask(Ports ports, JobTopology layout, boolean isWanted, Runnable onAnswer) {
         isOwed |= isWanted;
         InputQueue home = sources.getFirst().input();
-        awaitedFromMillis = openQuestions > 0 ? Math.min(awaitedFromMillis, clock.earliestMillis()) : Long.MAX_VALUE;
-        if (awaitedFromMillis < clock.earliestMillis() - STALL_MILLIS) {
+
+        if (openQuestions == 0) {
+            overdue = null;
+        } else if (overdue == null) {
+            overdue = order.answerTimes().start();
+        } else if (overdue.nanosLeft() < 0) {
             outages.onTrouble(timeOfDay.nowMillis());
         }
         if (openQuestions > 0 || home.isBlocked()) {
@@ -88,6 +105,7 @@ public final class ConfirmedEnds implements InputProgress {
         }
         openQuestions = sources.size();
         Reading asked = order.asking();
+        AnswerTimes.Stopwatch stopwatch = order.answerTimes().start();
         long askedMillis = asked.progressMillis();
         if (isOwed) {
             isOwed = false;
@@ -106,12 +124,33 @@ public final class ConfirmedEnds implements InputProgress {
                 if (answer instanceof Result.Ok<Position>(Position end)
                         && !each.input().hasLostItsTail(position, end.offset())) {
                     each.ends.add(end.offset(), askedMillis);
-                    windows.onConfirmed(partition, end, asked);
+                    standsStill |= Objects.equals(lastEnds.put(partition, end.offset()), end.offset());
+                    stopwatch.onAnswer();
+                    windows.onConfirmed(partition, end, asked, stopwatch.waitedMillis());
                     onAnswer.run();
                 } else {
                     outages.onTrouble(timeOfDay.nowMillis());
                 }
             });
+        }
+    }
+
+    /** Whether it has seen its input grow, and is of the first partition, so that few workers stand in for the controllers. */
+    public boolean watchesAGrowth(JobTopology layout) {
+        InputQueue home = sources.getFirst().input();
+        return layout.has(Feature.WATCHED_WINDOWS)
+                && layout.source(home.range().partition()).index() == 0
+                && !home.partitionCheck().sightings().isEmpty();
+    }
+
+    /** A leader confirms its end even while its followers keep all senders waiting. That end then stands still, as a quiet partition's does. */
+    public void heed(FollowerWatch followers, int partitions, long roundNanos) {
+        if (standsStill) {
+            followers.keepUp(partitions, 2 * roundNanos);
+            standsStill = false;
+        }
+        if (followers.findsWaitOver(STALL_MILLIS)) {
+            outages.onTrouble(timeOfDay.nowMillis());
         }
     }
 

@@ -45,12 +45,12 @@ final class RowRules {
 
     /**
      * @param isDirect whether the call is an event's, and no {@code keyBy} has merged partitions before it
-     * @param isByATimer whether a watermark has caused it. It then misses no change even in a gap
+     * @param isByAnInputsTimer whether a watermark has caused it, with no {@code keyBy} before it
      */
-    Permitted forLookup(List<Sent> changes, Cause cause, boolean isDirect, boolean isByATimer) {
+    Permitted forLookup(List<Sent> changes, Cause cause, boolean isDirect, boolean isByAnInputsTimer) {
         Sent earliest = cause.earliest();
-        Optional<Gap> unwatched = gaps.around(earliest).filter(_ -> !isByATimer);
-        boolean isKnownSlow = isDirect && isKnownSlowInAGap(earliest);
+        Optional<Gap> unwatched = gaps.around(earliest);
+        boolean isKnownSlow = (isDirect || isByAnInputsTimer) && isKnownSlowInAGap(earliest);
         long latestMillis = latestForLookup(cause.latest(), isDirect);
         return permit(
                 changes,
@@ -107,8 +107,10 @@ final class RowRules {
                 && !(isSound && isDirect && !recipe.traffic().growsUses())) {
             return Long.MAX_VALUE;
         }
-        // A timer sees the end of a gap, and its key keeps that.
-        boolean goesByStamps = isSound && !Trait.LOOKUP_BY_A_TIMER.isIn(recipe);
+
+        // In an input that grows, a key's events can run ahead of its timers through a gap, which is the open bug AU1b.
+        boolean goesByStamps = isSound
+                && !(Trait.LOOKUP_BY_A_TIMER.isIn(recipe) && recipe.traffic().growsUses());
         return gaps.around(cause)
                 .map(gap -> goesByStamps ? cause.arrivalMillis() + SOUND_GAP_MILLIS : gap.untilMillis() + WINDOW_MILLIS)
                 .orElse(cause.arrivalMillis() + WINDOW_MILLIS);
