@@ -965,6 +965,7 @@
 - [UW2a. A source's first state still blocks it where it cannot be re-keyed](bugs/bug-UW2a-a-first-state-that-cannot-be-rekeyed.md)
 - [UW3. The advice for a re-keyed function's first timer ends in a blocked job](bugs/bug-UW3-advice-for-a-first-timer-ends-in-a-blocked-job.md)
 - [UW4. The topic that Tidewater makes for a broadcast table keeps its changes for only an hour](bugs/bug-UW4-a-tables-topic-keeps-only-an-hour.md)
+- [UW4b. A worker that starts reads a broadcast table's whole history](bugs/bug-UW4b-a-start-reads-a-tables-whole-history.md)
 - [UW5. The advice for starting a stopped job with a new graph hangs](bugs/bug-UW5-a-new-graph-for-a-job-that-is-down.md)
 - [V1. One slow request ran every worker out of memory](bugs/bug-V1-answers-behind-a-slow-request.md)
 - [V2. A spare's warm-up shared objects with the real job](bugs/bug-V2-warm-up-shares-objects.md)

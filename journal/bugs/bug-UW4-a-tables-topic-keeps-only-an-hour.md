@@ -13,7 +13,7 @@ Such a topic now keeps its changes for a week, as the ticks do. An existing one 
 
 **It costs time at each start.** A worker reads all that the topic has, which is now at least a week of changes. For a table that gets under a gigabyte a week that is at most twice as much as before, since Kafka never compacts the open segment. For a busier one it is far more, and its owner may want a shorter lag.
 
-We did not make a start read less. A row's last change can lie anywhere in the topic, and no row is stored elsewhere, so it would take snapshots of the table in the store.
+That a start cannot read less is [UW4b](bug-UW4b-a-start-reads-a-tables-whole-history.md).
 
 ## Test
 `LargeBroadcastChangesTest.theTopicThatIsMadeForATableKeepsItsChangesAsLongAsTheTicksAreKept` checks the setting. `BroadcastBacklogTest` has what follows a compaction.

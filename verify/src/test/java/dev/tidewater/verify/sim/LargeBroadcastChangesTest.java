@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.adapters.kafka.JobTopicSettings;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Flow;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
@@ -17,6 +18,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +69,19 @@ class LargeBroadcastChangesTest {
         job.pass(10);
 
         assertThat(job.busyWorkers()).contains("loaded").doesNotContain("loading");
+    }
+
+    @Test
+    void aWorkerThatStartsAgainSoonGivesResults() {
+        assertThat(resultsSoonAfterARestart(0)).isEqualTo(4);
+    }
+
+    @Test
+    void alsoIfTheTableHasALongHistoryThatNoRangeNeeds() {
+        int results = resultsSoonAfterARestart(300);
+
+        KnownBug.expectFailure(
+                "UW4b", "results", () -> assertThat(results).as("results").isEqualTo(4));
     }
 
     @Test
@@ -131,6 +146,18 @@ class LargeBroadcastChangesTest {
         assertThat(job.busyWorkers()).hasSize(2);
         StagedLookups.assertNone(job.mispriced(3 + 2 * 35));
         return job.problems();
+    }
+
+    private static int resultsSoonAfterARestart(int earlierChanges) {
+        StagedLookups job = new StagedLookups(StagedLookups.pricingEvents());
+        IntStream.range(0, earlierChanges).forEach(change -> changeALargeRow(job, change));
+        job.start();
+        slowDownNewWorkersBefore(earlierChanges, job);
+        job.cluster.workers().forEach(Machine::kill);
+        job.cluster.workers().forEach(job.cluster::boot);
+        job.use("key");
+        job.pass(15);
+        return job.results().size();
     }
 
     private static void slowDownNewWorkersBefore(int earlierChanges, StagedLookups job) {
