@@ -919,6 +919,7 @@
 - [TW6. After a growth, timing decided which events are late](bugs/bug-TW6-lateness-after-a-growth.md)
 - [TW7. After a move, a lookup behind a `join` sees later rows](bugs/bug-TW7-lookup-behind-a-join-that-starts-late.md)
 - [TWL1. The twins expected a late record to wait where it must not](bugs/bug-TWL1-the-twins-made-a-late-record-wait.md)
+- [TWL2. A controller's death let an old partition run ahead of a new one](bugs/bug-TWL2-a-dead-witness-lets-an-old-partition-run-ahead.md)
 - [TX1. A broadcast lookup behind a `join` forgot a slow clock](bugs/bug-TX1-a-lookup-behind-a-join-forgets-a-slow-clock.md)
 - [TX2. After an election, a broadcast lookup forgot a slow clock](bugs/bug-TX2-an-election-excuses-a-slow-clock.md)
 - [TX3. Once a broadcast table had been compacted, a short restart stopped the job](bugs/bug-TX3-an-old-gap-stops-a-restart.md)

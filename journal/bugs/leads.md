@@ -4,8 +4,10 @@ Testers who had written none of the code suspected these, mostly by reading it. 
 Nearly every part that such testers looked at had bugs that the project's own checks had missed, and so had many of the fixes. Expect more where they did not look.
 
 **Tables and time**
-- **A possible wrong answer.** `simulate --job ENDED_TWINS --seed 27` failed on two builds from about the time of 0b9c8f581. A broadcast lookup behind a reminder, a window and a reduction saw a row that was sent 3.3 s after its event, outside any gap, in a twin with growth, a change of the graph and a restore.
-  It passes since `KeysAhead` was changed for [TC1b](bug-TC1b-keys-loaded-ahead-exhaust-the-heap.md), which can only have shifted its timing. Nobody has traced it, or ruled out the checker.
+- **A later row in a job that began below level 3.** `simulate --job TWINS --trait LOOKUP_OF_A_BUSY_TABLE --seed 14` fails on d566e0a1f, for the steps `JOIN, BROADCAST_LOOKUP`. An event that a join held with no turn is released after the raise, and finds a floor that is 7 s later than itself. That seems to be the range's `reachedMillis`, which held events raise too, and which becomes every key's floor.
+- After a growth, a new range's keys take the floors of all their old partitions, since a slice does not say which one a key was in. A growth in a backlog may so give later rows to the keys of a partition that was behind.
+- In a grown input, the records of one partition do not wait for another's overdue rise by idleness. A timer of that rise sees no less than its key's events.
+- With 960 partitions on a worker whose processor is full, the input's stage fell behind the receivers of its marks. After a step's deadline a range may get only one call.
 - While a checkpoint stops before a record whose turn is unknown, its time for unread input still goes by the range's position. For other ranges' records that are read again, it can be too late by the length of that wait.
 - A kill between a new table's first commit and the restatement of its time may block a sound load.
 

@@ -79,12 +79,17 @@ final class TickSearch {
             long fromPage,
             Consumer<List<Tick>> then) {
         run(pages, partition, offset, leaderEpoch, fromMillis, fromPage, near -> {
-            List<Tick> having = near.ticks().stream()
-                    .filter(tick -> tick.has(partition, offset, leaderEpoch))
-                    .toList();
-            Consumer<List<Tick>> withNextPage = next -> then.accept(Stream.concat(near.ticks().stream(), next.stream())
-                    .filter(tick -> having.stream().anyMatch(tick::follows))
-                    .toList());
+            Consumer<List<Tick>> withNextPage = next -> {
+                List<Tick> ticks =
+                        Stream.concat(near.ticks().stream(), next.stream()).toList();
+                // The first that has the record may be the last of its page, and of its writer's life.
+                List<Tick> having = ticks.stream()
+                        .filter(tick -> tick.has(partition, offset, leaderEpoch))
+                        .toList();
+                then.accept(ticks.stream()
+                        .filter(tick -> having.stream().anyMatch(tick::follows))
+                        .toList());
+            };
             if (near.page() < pages.lastPage()) {
                 pages.page(near.page() + 1, withNextPage);
             } else {

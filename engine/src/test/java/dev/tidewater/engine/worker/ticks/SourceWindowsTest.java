@@ -1,15 +1,19 @@
 package dev.tidewater.engine.worker.ticks;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidewater.engine.controller.ticks.Ticker;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.ticks.Tick;
+import dev.tidewater.engine.time.ticks.TopicEnds;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -264,6 +268,32 @@ class SourceWindowsTest extends TickedJob {
         for (int offset = 0; offset < 4 * TickPages.TICKS_PER_PAGE; offset++) {
             assertThat(changesIn(find(offset).cut())).as("offset %d", offset).isOne();
         }
+    }
+
+    @Test
+    void anotherControllerProvesTheOrderOfARecordWhoseFirstWitnessDiedAtTheEndOfAPage() {
+        for (int number = 1; number < TickPages.TICKS_PER_PAGE; number++) {
+            append(1, number, 0);
+        }
+        append(1, TickPages.TICKS_PER_PAGE, 1);
+        append(2, 1, 1);
+        append(2, 2, 1);
+
+        assertThat(windows.ticksAfter(0, leaderEpoch)).isNull();
+        pass(100);
+
+        assertThat(windows.ticksAfter(0, leaderEpoch))
+                .extracting(Tick::writer, Tick::number)
+                .containsExactly(tuple(2L, 2L));
+    }
+
+    private void append(long writer, long number, long end) {
+        pass(50);
+        TopicEnds ends =
+                new TopicEnds(INPUT.topic(), TopicId.UNKNOWN, List.of(end), List.of(leaderEpoch), List.of(), true);
+        Tick tick =
+                new Tick("this", nowMillis(), nowMillis(), List.of(ends), TableCut.NONE, 0, 0, writer, number, 0, 0);
+        log.append(TICKS, Tick.FORMAT.encode(tick), _ -> {});
     }
 
     private SourceWindows windowsOf(Partition partition) {
