@@ -11,6 +11,8 @@ It was found in an outside test of 47b3386f1, on real processes. In a backlog, o
 ## Fix
 What a call sees beyond the cut that its range has come to is a floor that is *ahead*. It is never evicted, and commits name its key, until the range has caught up. See [the decision](../decisions/floors-that-are-ahead.md). The lead CD2 of an outside review was this bug, and its variant with a kill.
 
+Below feature level 4, the next owner takes those keys for ordinary ones, so a move in that backlog still has the old effect.
+
 The same mistake was in a stage that is not partitioned by key. All its calls share one hash, so one retry bound the whole partition at once. Its floors now go by each record's own key.
 
 ## Test

@@ -16,6 +16,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +24,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A broadcast table changes much or often. Nothing fails and Kafka has every row, so the job must keep up with no operator. */
 class LargeBroadcastChangesTest {
@@ -71,12 +74,13 @@ class LargeBroadcastChangesTest {
 
     @Test
     void aWideJobKeepsUpWithATableThatSeldomChanges() {
-        assertThat(secondsBehindInAWideJob(200)).isLessThan(2);
+        assertThat(secondsBehindInAWideJob(200, Feature.LATEST_LEVEL)).isLessThan(2);
     }
 
-    @Test
-    void alsoWithOneThatChangesAHundredTimesASecond() {
-        assertThat(secondsBehindInAWideJob(1)).as("seconds behind").isLessThan(2);
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void alsoWithOneThatChangesAHundredTimesASecond(int level) {
+        assertThat(secondsBehindInAWideJob(1, level)).as("seconds behind").isLessThan(2);
     }
 
     /** A job that is down for a weekend needs the rows of that weekend. */
@@ -158,9 +162,10 @@ class LargeBroadcastChangesTest {
     }
 
     /** Eight partitions feed 128, with 200 events a second. A table of many partitions makes each step as costly to send as a wider job would. */
-    private static long secondsBehindInAWideJob(int stepsBetweenChanges) {
+    private static long secondsBehindInAWideJob(int stepsBetweenChanges, int level) {
         Job code = StagedLookups.pricing(pipeline -> behindAKeyBy(StagedLookups.timedEvents(pipeline)));
         StagedLookups job = new StagedLookups(code);
+        job.cluster.pinFeatureLevel(level);
         job.cluster.kafka().grow(INPUT, 8);
         job.cluster.kafka().grow(Cluster.TOPICS.inputOf(code.stages().getLast()), 128);
         job.cluster.kafka().grow(ROWS, 100);

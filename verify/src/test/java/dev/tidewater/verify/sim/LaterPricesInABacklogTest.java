@@ -24,6 +24,7 @@ import dev.tidewater.api.flow.Windows;
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.TurnFloors;
 import dev.tidewater.verify.sim.StagedLookups.Priced;
@@ -35,6 +36,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,8 @@ class LaterPricesInABacklogTest {
     private static final String NEW = "new";
 
     private final AtomicBoolean isMended = new AtomicBoolean();
+    private int level = Feature.LATEST_LEVEL;
+    private UnaryOperator<Flow<String, String>> beforeTheLookup = events -> events;
 
     @Test
     void anIdleTableBeforeTheLookupChangesNoPriceInCalm() {
@@ -55,6 +59,13 @@ class LaterPricesInABacklogTest {
 
     @Test
     void norInABacklog() {
+        assertNone(pricedBehindAnIdleTable(StagedResults::whileTheWorkersAreAway));
+    }
+
+    @Test
+    void norAtLevel3() {
+        level = 3;
+
         assertNone(pricedBehindAnIdleTable(StagedResults::whileTheWorkersAreAway));
     }
 
@@ -90,6 +101,20 @@ class LaterPricesInABacklogTest {
     @Test
     void soDoesOneThatCameBeforeItsRow() {
         assertNone(pricedAfterNewcomers(1, false));
+    }
+
+    @Test
+    void soItDoesAtLevel3() {
+        level = 3;
+
+        assertNone(pricedAfterNewcomers(1, false));
+    }
+
+    @Test
+    void soItDoesBehindAKeyBy() {
+        beforeTheLookup = events -> events.keyBy(event -> event, TEXT, TEXT).reduce("latest", (_, event) -> event);
+
+        assertNone(pricedAfterNewcomers(1, true));
     }
 
     @Test
@@ -219,7 +244,7 @@ class LaterPricesInABacklogTest {
     }
 
     /** An event is joined once the next has moved the watermark, so its price may be that of a few rounds later. */
-    private static List<Priced> pricedBehindAnIdleTable(BiConsumer<StagedLookups, Runnable> during) {
+    private List<Priced> pricedBehindAnIdleTable(BiConsumer<StagedLookups, Runnable> during) {
         EventTime<String> idling = EventTime.<String>ofRecords(Duration.ZERO)
                 .idleAfter(Duration.ofSeconds(1))
                 .lateTo("late-plans");
@@ -229,6 +254,7 @@ class LaterPricesInABacklogTest {
                         "plan",
                         pipeline.table(Job.reading("plans", TEXT, TEXT).eventTime(idling)),
                         (event, _) -> event)));
+        job.cluster.pinFeatureLevel(level);
         job.write("plans", "key", "plan");
         job.start();
         job.rounds(60);
@@ -277,8 +303,9 @@ class LaterPricesInABacklogTest {
     /** A backlog begins with two writes that are a second apart. Many more keys follow than a range keeps apart. */
     private List<Priced> pricedAfter(Consumer<StagedLookups> first, Consumer<StagedLookups> second, boolean restarts) {
         Pipeline pipeline = new Pipeline();
-        pricedStrictly(StagedLookups.events(pipeline).filter(this::isSound));
+        pricedStrictly(beforeTheLookup.apply(StagedLookups.events(pipeline).filter(this::isSound)));
         StagedLookups job = new StagedLookups(pipeline.job());
+        job.cluster.pinFeatureLevel(level);
         job.start();
         Iterator<String> keys = StagedResults.keys(10_000).iterator();
         job.whileTheWorkersAreAway(() -> {
