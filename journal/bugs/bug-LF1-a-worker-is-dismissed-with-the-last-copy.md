@@ -11,7 +11,7 @@ The leader dismisses a worker that has no range, without asking whether the stor
 ## Fix
 A worker that still has files of an earlier term does not exit until the leader's audit has told it that the store lacks nothing. That notice already existed, and already kept such files from being deleted. A worker that has had SIGTERM goes at once.
 
-The cost is that a worker which is released within seconds of a restart leaves up to one `collection-interval` later, and stays while the store is away or lacks a file. We first meant to have the leader keep its last epoch, but a worker reports its old files only while it has no ranges, and a drained spare has no epoch.
+The cost is that a worker which is released within seconds of a restart leaves up to 5 s later, and stays while the store is away or lacks a file. We first meant to have the leader keep its last epoch, but a worker reports its old files only while it has no ranges, and a drained spare has no epoch.
 
 ## Test
-`StoredStateTest.aWorkerThatIsReleasedAsItComesBackFirstUploadsWhatTheStoreHasLost` failed at four of its five timings before. The search of 2,000 seeds no longer leaves out seed 974.
+`StoredStateTest.aWorkerThatIsReleasedAsItComesBackFirstUploadsWhatTheStoreHasLost` failed at four of its five timings before. The search of 2,000 seeds no longer leaves out seed 974. At first the wait was a whole `collection-interval`, however long (FK6); `RareAuditsTest` has that.

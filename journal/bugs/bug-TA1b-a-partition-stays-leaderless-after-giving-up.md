@@ -11,5 +11,7 @@
 ## Fix
 The wait ends only when Kafka has missed that broker, or when its address answers, which shows that it was given up in error. The broker says what it waits for.
 
+Our first fix took an accepted connection for an answer, which a broker that hangs also gives (FK5).
+
 ## Test
 `StaleDiskIT.alsoIfKafkaIsSlowToMissThatLeader`.

@@ -71,3 +71,4 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - `tidewater dist --help` takes the option for a directory, and fails with a message of `rm`.
 - By reading, an Avro enum's default could merge keys. `Until.isPassedAt` goes by the new code's lateness. A grown table's preload may pass the guard against compaction. A job with an end may read broadcast changes from after its creation.
 - One autoscaler had not shrunk its job 45 s after its leader was killed.
+- `wanted_machines` leaves out a released worker that waits for an audit of the store, so a scaler may stop it first.

@@ -35,7 +35,9 @@
 {{- $config = merge $config (dict "controller" (dict "use-all-workers" true)) -}}
 {{- end -}}
 {{- if eq .role "worker" -}}
-{{- toYaml (omit $config "controller" "schedule" "schedule-lead" "time-zone" "autoscale") -}}
+{{- $config = omit $config "controller" "schedule" "schedule-lead" "time-zone" "autoscale" "events-per-worker" "scaling-window" -}}
+{{- $config = omit $config "leave-hot-ranges" "savepoint-every" "keep-savepoints" "partitions" "replicas" -}}
+{{- toYaml (omit $config "feature-level" "consumer-group" "ask-on-growth") -}}
 {{- else -}}
 {{- toYaml (omit $config "worker") -}}
 {{- end -}}

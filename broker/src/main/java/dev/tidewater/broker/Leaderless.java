@@ -114,12 +114,16 @@ final class Leaderless {
     }
 
     private static boolean answers(@Nullable BrokerRegistration broker) {
-        return broker != null && broker.listeners().values().stream().anyMatch(Leaderless::accepts);
+        return broker != null && broker.listeners().values().stream().anyMatch(Leaderless::runsAt);
     }
 
-    private static boolean accepts(Endpoint listener) {
+    /** The kernel accepts connections for a process that hangs, but only one that runs closes them when the caller has. */
+    private static boolean runsAt(Endpoint listener) {
         try (Socket socket = new Socket()) {
             socket.connect(new InetSocketAddress(listener.host(), listener.port()), CONNECT_TIMEOUT_MILLIS);
+            socket.setSoTimeout(CONNECT_TIMEOUT_MILLIS);
+            socket.shutdownOutput();
+            var _ = socket.getInputStream().read();
             return true;
         } catch (IOException _) {
             return false;

@@ -45,7 +45,8 @@ class ChartValuesIT {
     @Test
     void norDoesOneOutsideTheControllersSection() throws IOException {
         assertThat(render("schedule: '17:00=32'", STORE).worker())
-                .isEqualTo(render("schedule: '18:00=32'", STORE).worker());
+                .isEqualTo(render("schedule: '18:00=32'\n  savepoint-every: 1h", STORE)
+                        .worker());
     }
 
     /** A pod's template is all that Kubernetes keeps of an earlier release. */

@@ -31,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A broker comes back with an empty or an old disk while the only other copy of some acknowledged records is away. The
@@ -129,13 +131,14 @@ class StaleDiskIT {
     }
 
     /** The second broker has long been missed, so it does not have to wait for that at its start. */
-    @Test
-    void alsoIfKafkaIsSlowToMissThatLeader() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"KILL", "STOP"})
+    void alsoIfKafkaIsSlowToMissThatLeader(String signal) throws Exception {
         behind.kill();
         awaitInSync(1, 3);
         send(1);
         whole.kill();
-        stale.kill();
+        stale.signal(signal);
 
         behind.launch("--give-up=1", "--set=broker.session.timeout.ms=18000");
         whole.launch("--give-up=1", "--set=broker.session.timeout.ms=18000");

@@ -26,6 +26,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.store.ScatterNotes;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
@@ -34,7 +35,9 @@ import dev.tidewater.engine.storage.checkpoint.SstName;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.sst.SstView;
+import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -107,7 +110,7 @@ final class GarbageCollector {
             trim();
             then.run();
         });
-        everyInterval(this::sweepStore);
+        sweepAfter(context.settings().collectionInterval());
         // The gap between two attempts is short, and every interval could miss it.
         savepoints.afterEachAttempt(() -> {
             trim();
@@ -140,6 +143,18 @@ final class GarbageCollector {
                         state.outputs().unfinished().stream()
                                 .map(term -> term.admission().term()))
                 .collect(Collectors.toSet());
+    }
+
+    /** A released worker with files from an earlier term stays until an audit has passed, so that cuts a long interval short. */
+    private void sweepAfter(Duration left) {
+        Duration pause = Collections.min(List.of(left, Settings.DEFAULTS.collectionInterval()));
+        ports.loop().schedule(pause, () -> {
+            if (pause.equals(left) || state.members().stream().anyMatch(state::isDismissed)) {
+                sweepStore(() -> sweepAfter(context.settings().collectionInterval()));
+            } else {
+                sweepAfter(left.minus(pause));
+            }
+        });
     }
 
     private void everyInterval(Consumer<Runnable> work) {

@@ -83,4 +83,21 @@ final class Sizes {
                 usual.collectionInterval(),
                 usual.callTimeout());
     }
+
+    static Settings collectingEvery(Duration interval) {
+        Settings usual = Settings.DEFAULTS;
+        return new Settings(
+                usual.commitInterval(),
+                usual.commitBytes(),
+                usual.cacheBytes(),
+                usual.snapshotJournalBytes(),
+                usual.snapshotAge(),
+                usual.blockBytes(),
+                usual.transferChunkBytes(),
+                usual.transferBytesPerSecond(),
+                usual.moveDeadline(),
+                usual.failureTimeout(),
+                interval,
+                usual.callTimeout());
+    }
 }
