@@ -9,6 +9,7 @@
 - [A full cache at a quarter hour](decisions/a-full-cache.md)
 - [A range in three parts: order, state, and what connects them](decisions/a-range-in-three-parts.md)
 - [An engine that can be simulated](decisions/a-simulated-engine.md)
+- [A slow Kafka makes wider windows, and no gap](decisions/a-slow-kafka-makes-wider-windows.md)
 - [A `keyBy` at 320 workers](decisions/a-wide-keyby.md)
 - [A Kafka voter with an empty disk](decisions/an-emptied-voter.md)
 - [What a miss costs the events around it](decisions/around-a-miss.md)
@@ -259,6 +260,7 @@
 - [AC1. One input exhausted each worker's heap](bugs/bug-AC1-input-exhausts-the-heap.md)
 - [AC2. Nested empty Avro records hung a worker](bugs/bug-AC2-avro-empty-records.md)
 - [AU1. After a full stop or a restore, windows and timers see broadcast tables as of its end](bugs/bug-AU1-windows-of-a-full-stop-get-later-rows.md)
+- [AU1b. In a gap, the timers of an input that has grown get later rows](bugs/bug-AU1b-timers-of-a-grown-input-in-a-gap.md)
 - [AU2. In a gap, a sender whose clock was always a little slow misses changes](bugs/bug-AU2-a-clock-that-was-always-slow-misses-changes.md)
 - [AU3. After a node's clock has jumped, a `join` goes by timestamps](bugs/bug-AU3-a-join-goes-by-stamps-after-a-clock-jumps.md)
 - [AU4. An input that grows while no controller runs is in a gap, although its worker runs](bugs/bug-AU4-a-growth-with-no-controller-is-a-gap.md)
@@ -737,6 +739,7 @@
 - [RD1. A merge and a restart give a range that is behind later broadcast rows](bugs/bug-RD1-a-merge-and-a-restart-give-later-rows.md)
 - [RD2. A change that Kafka held up hides later changes of another spelling](bugs/bug-RD2-a-held-change-hides-later-ones.md)
 - [RD3. A follower's stall of 2 s stops a `join`](bugs/bug-RD3-a-followers-stall-stops-a-join.md)
+- [RD3b. A follower's stall stops a `join` if its worker is away meanwhile](bugs/bug-RD3b-a-followers-stall-while-the-worker-is-away.md)
 - [RD4. A dead broker stops a `join` that has two senders](bugs/bug-RD4-a-dead-broker-stops-a-join.md)
 - [RD5. Behind a `keyBy`, `status` says healthy for a while in an old backlog](bugs/bug-RD5-an-old-backlog-passes-for-healthy.md)
 - [RP13. An empty fetch from tiered storage was taken for compaction](bugs/bug-RP13-empty-fetch-from-tiered-storage.md)
