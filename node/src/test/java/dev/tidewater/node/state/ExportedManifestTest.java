@@ -73,6 +73,9 @@ class ExportedManifestTest {
             Map.entry("Input.growths", "the exported offsets of a grown input are refused"),
             Map.entry("Checkpoint.added", "the exported offsets of a grown input are refused"),
             Map.entry("SourcePosition.floor", "only an added source has one"),
+            Map.entry(
+                    "SourcePosition.sentOffsets",
+                    "they hold only for the job that noted them, so a restore ignores them too"),
             Map.entry("Checkpoint.epoch", "a restore numbers the epochs anew"),
             Map.entry("Checkpoint.layers", "the cells are written to new runs; see ImportTest"),
             Map.entry("Checkpoint.spans", "a savepoint has none"),
