@@ -97,7 +97,8 @@ class WaitForAPlanTest {
                 List.of(),
                 Optional.empty(),
                 List.of(),
-                Optional.empty());
+                Optional.empty(),
+                List.of());
         return Status.of(status, 0, "kafka:9092", "http://host:0");
     }
 

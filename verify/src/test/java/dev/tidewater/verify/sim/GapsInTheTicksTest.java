@@ -10,8 +10,11 @@ import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.BroadcastTable;
+import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.port.Partition;
@@ -30,11 +33,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** There must be no gap while a node watches the input, and in a gap sound clocks must get the rows of their time. */
 class GapsInTheTicksTest {
     private static final String LATER = "results with a later price";
-    private static final String MISSED = "results that missed a change";
 
     @Test
     void windowsHaveTheirPricesAfterTheWorkerWasAway() {
@@ -45,7 +49,44 @@ class GapsInTheTicksTest {
     void alsoAfterAFullStop() {
         List<Priced> wrong = windowsAfterAStopOf(Cluster::machines);
 
-        KnownBug.expectFailure("AU1", LATER, () -> assertNone(wrong));
+        assertNone(wrong);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoIfTheInputGrows(boolean isInTheStop) {
+        StagedLookups job = new StagedLookups(StagedLookups.pricing(
+                pipeline -> StagedLookups.timedEvents(pipeline).byKey().process("reminder", new Reminding())));
+        job.start();
+        job.order(new Remedy.FollowInput(INPUT, List.of(2)));
+        Runnable both = () -> List.of(job.keyIn(0, 2), job.keyIn(1, 2)).forEach(job::use);
+        if (!isInTheStop) {
+            job.cluster.kafka().grow(INPUT, 2);
+            job.rounds(20, both);
+        }
+        long stoppedMillis = job.nowMillis();
+        job.whileAway(job.cluster.machines(), () -> {
+            job.cluster.kafka().grow(INPUT, 2);
+            job.rounds(20, both);
+        });
+        List<Priced> later = job.priced(isInTheStop ? 41 : 81).stream()
+                .filter(result -> result.dueMillis() > stoppedMillis && result.isLater())
+                .toList();
+
+        KnownBug.expectFailure("AU1b", LATER, () -> assertNone(later));
+    }
+
+    /** A round's event fires the reminder of the round before. */
+    private record Reminding() implements ProcessFunction<String, String, String> {
+        @Override
+        public void process(String key, String value, Context context, Consumer<String> out) {
+            context.timers().set(Timer.inEventTime(context.timestampMillis() + 900));
+        }
+
+        @Override
+        public void onTimer(String key, Timer timer, Context context, Consumer<String> out) {
+            out.accept("" + (timer.atMillis() + 100));
+        }
     }
 
     @Test
@@ -57,7 +98,7 @@ class GapsInTheTicksTest {
     void norAfterAFullStop() {
         List<Priced> wrong = slowAnswersAfterAStopOf(Cluster::machines);
 
-        KnownBug.expectFailure("AU2", MISSED, () -> assertNone(wrong));
+        assertNone(wrong);
     }
 
     @Test
@@ -81,7 +122,7 @@ class GapsInTheTicksTest {
     void norIfOnlyTheWorkerRuns() {
         List<Priced> wrong = slowEventsInAGrowth(true);
 
-        KnownBug.expectFailure("AU4", MISSED, () -> assertNone(wrong));
+        assertNone(wrong);
     }
 
     @Test
@@ -94,7 +135,7 @@ class GapsInTheTicksTest {
         List<Priced> wrong =
                 windowsInABacklog(job -> job.world.weather().slowness().moveBrokersAway(110 * MILLIS));
 
-        KnownBug.expectFailure("OS1", LATER, () -> assertNone(wrong));
+        assertNone(wrong);
     }
 
     @Test
@@ -107,7 +148,7 @@ class GapsInTheTicksTest {
                     .after(25 * SECONDS, job.world.weather().slowness().throttle(hosts, 300 * MILLIS));
         });
 
-        KnownBug.expectFailure("OS2", LATER, () -> assertNone(wrong));
+        assertNone(wrong);
     }
 
     @Test
@@ -122,7 +163,7 @@ class GapsInTheTicksTest {
                             && job.nowMillis() < untilMillis));
         });
 
-        KnownBug.expectFailure("OS3", LATER, () -> assertNone(wrong));
+        assertNone(wrong);
     }
 
     @Test
@@ -134,7 +175,7 @@ class GapsInTheTicksTest {
     void alsoIfItsWorkersClockIsALittleFast() {
         List<String> problems = problemsOfAJoinAfterAFullStop(700);
 
-        KnownBug.expectFailure("KB3", "order-join", () -> assertThat(problems).isEmpty());
+        assertThat(problems).isEmpty();
     }
 
     @Test
