@@ -96,6 +96,65 @@ class JoinSpellingsTest {
 
     @ParameterizedTest
     @EnumSource
+    void aJoinOfTwoTablesEndsOnABackdatedChangeThatWasSentLast(Disruption disruption) {
+        start(
+                disruption,
+                pipeline -> tableOf(pipeline, JSON)
+                        .leftJoin(
+                                "joined",
+                                pipeline.table(Job.reading("events", JSON, Codecs.STRING)),
+                                (row, _) -> row,
+                                Codecs.STRING)
+                        .changes()
+                        .process(
+                                "shown",
+                                (meter, row, context, results) ->
+                                        context.emit(Rig.OUT, meter.toString(), row.orElseThrow()))
+                        .inStage(stage -> stage.writing(Rig.OUT)));
+        send("rows", OWN, "basic", 0);
+        assertEachMeterGives("basic");
+
+        send("rows", OTHER, "gold", -30_000);
+
+        assertEachMeterGives("gold");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aTopicThatIsJoinedWithItselfGivesEachSpellingThePlanBeforeIt(Disruption disruption) {
+        start(disruption, JoinSpellingsTest::joinUsesWithPlans);
+
+        harness.atOnce(this::sendUsesBetweenPlans);
+
+        assertEachMeterGives("use gold");
+    }
+
+    @Test
+    void alsoInAJobThatEnds() {
+        harness = JobHarness.runUntil(() -> Rig.job(JoinSpellingsTest::joinUsesWithPlans), NOW, before -> {
+            harness = before;
+            sendUsesBetweenPlans();
+        });
+
+        assertEachMeterGives("use gold");
+    }
+
+    private void sendUsesBetweenPlans() {
+        send("events", OWN, "basic", -40_000);
+        send("events", OWN, "gold", -30_000);
+        send("events", OTHER, "use", -20_000);
+        send("events", OWN, "later", -10_000);
+    }
+
+    private static void joinUsesWithPlans(Pipeline pipeline) {
+        Flow<Meter, String> all = pipeline.from(Job.reading("events", JSON, Codecs.STRING));
+        join(
+                all.filter("use"::equals).byKey(),
+                all.filter(value -> !value.equals("use")).byKey().asTable());
+    }
+
+    @ParameterizedTest
+    @EnumSource
     void theChangesOfARekeyedSourceAreOrderedToo(Disruption disruption) {
         start(disruption, pipeline -> {
             Flow<Meter, String> rows = pipeline.from(Job.reading("rows", JSON, Codecs.STRING));
