@@ -68,7 +68,7 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     /** No event that it holds, or has inherited, waits for a later time. */
     private long lastDueMillis;
 
-    /** Where the stream's progress last stood still for long, and when its senders were surely back. A new owner has missed all before its first mark. */
+    /** Where the stream's progress last stood still for long, and when its senders were surely back. */
     private long stalledAtMillis = WatermarkRule.NONE;
 
     private long recoveredMillis = WatermarkRule.NONE;
@@ -108,7 +108,8 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     public void onProgress(long offset, List<RangeWatermark> progress) {
         long streamBefore = stream.readMillis();
         stream.onProgress(offset, progress);
-        if (stream.readMillis() > streamBefore + COVERED_STALL_MILLIS) {
+        boolean isOnOneClock = streamBefore != WatermarkRule.NONE && !clock.precedesLeap(streamBefore);
+        if (isOnOneClock && stream.readMillis() > streamBefore + COVERED_STALL_MILLIS) {
             stalledAtMillis = streamBefore < recoveredMillis ? stalledAtMillis : streamBefore;
             recoveredMillis = stream.readMillis() + InputOutages.RECONNECT_MILLIS;
         }
