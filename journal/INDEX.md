@@ -9,6 +9,7 @@
 - [A full cache at a quarter hour](decisions/a-full-cache.md)
 - [A range in three parts: order, state, and what connects them](decisions/a-range-in-three-parts.md)
 - [An engine that can be simulated](decisions/a-simulated-engine.md)
+- [A slow Kafka makes wider windows, and no gap](decisions/a-slow-kafka-makes-wider-windows.md)
 - [A `keyBy` at 320 workers](decisions/a-wide-keyby.md)
 - [A Kafka voter with an empty disk](decisions/an-emptied-voter.md)
 - [What a miss costs the events around it](decisions/around-a-miss.md)
@@ -259,6 +260,7 @@
 - [AC1. One input exhausted each worker's heap](bugs/bug-AC1-input-exhausts-the-heap.md)
 - [AC2. Nested empty Avro records hung a worker](bugs/bug-AC2-avro-empty-records.md)
 - [AU1. After a full stop or a restore, windows and timers see broadcast tables as of its end](bugs/bug-AU1-windows-of-a-full-stop-get-later-rows.md)
+- [AU1b. In a gap, the timers of an input that has grown get later rows](bugs/bug-AU1b-timers-of-a-grown-input-in-a-gap.md)
 - [AU2. In a gap, a sender whose clock was always a little slow misses changes](bugs/bug-AU2-a-clock-that-was-always-slow-misses-changes.md)
 - [AU3. After a node's clock has jumped, a `join` goes by timestamps](bugs/bug-AU3-a-join-goes-by-stamps-after-a-clock-jumps.md)
 - [AU4. An input that grows while no controller runs is in a gap, although its worker runs](bugs/bug-AU4-a-growth-with-no-controller-is-a-gap.md)
@@ -410,6 +412,7 @@
 - [FC3. A leader that dies in a savepoint can stop a job for several timeouts](bugs/bug-FC3-a-leader-that-dies-in-a-savepoint-stops-the-job.md)
 - [FC4. A backdated change beats a later one if it is read last](bugs/bug-FC4-a-backdated-change-wins-if-it-is-read-last.md)
 - [FK1. A range's other keys wait while a join by foreign key sends a large change](bugs/bug-FK1-other-keys-wait-for-a-large-change.md)
+- [FK2. In a re-keyed stage, the watermark went back after a late event](bugs/bug-FK2-a-late-event-raised-the-watermark.md)
 - [FL1. A backlog of a few seconds can move a quarter of a large job's state](bugs/bug-FL1-a-passing-backlog-moves-the-fleet.md)
 - [FL2. When many links to the brokers are slow, workers are fenced in vain](bugs/bug-FL2-slow-links-fence-many-workers.md)
 - [FL20. After a restart of thousands of workers, the controllers depose each other](bugs/bug-FL20-leaders-depose-each-other.md)
@@ -736,6 +739,7 @@
 - [RD1. A merge and a restart give a range that is behind later broadcast rows](bugs/bug-RD1-a-merge-and-a-restart-give-later-rows.md)
 - [RD2. A change that Kafka held up hides later changes of another spelling](bugs/bug-RD2-a-held-change-hides-later-ones.md)
 - [RD3. A follower's stall of 2 s stops a `join`](bugs/bug-RD3-a-followers-stall-stops-a-join.md)
+- [RD3b. A follower's stall stops a `join` if its worker is away meanwhile](bugs/bug-RD3b-a-followers-stall-while-the-worker-is-away.md)
 - [RD4. A dead broker stops a `join` that has two senders](bugs/bug-RD4-a-dead-broker-stops-a-join.md)
 - [RD5. Behind a `keyBy`, `status` says healthy for a while in an old backlog](bugs/bug-RD5-an-old-backlog-passes-for-healthy.md)
 - [RP13. An empty fetch from tiered storage was taken for compaction](bugs/bug-RP13-empty-fetch-from-tiered-storage.md)
@@ -916,6 +920,7 @@
 - [TW6. After a growth, timing decided which events are late](bugs/bug-TW6-lateness-after-a-growth.md)
 - [TW7. After a move, a lookup behind a `join` sees later rows](bugs/bug-TW7-lookup-behind-a-join-that-starts-late.md)
 - [TWL1. The twins expected a late record to wait where it must not](bugs/bug-TWL1-the-twins-made-a-late-record-wait.md)
+- [TWL2. A controller's death let an old partition run ahead of a new one](bugs/bug-TWL2-a-dead-witness-lets-an-old-partition-run-ahead.md)
 - [TX1. A broadcast lookup behind a `join` forgot a slow clock](bugs/bug-TX1-a-lookup-behind-a-join-forgets-a-slow-clock.md)
 - [TX2. After an election, a broadcast lookup forgot a slow clock](bugs/bug-TX2-an-election-excuses-a-slow-clock.md)
 - [TX3. Once a broadcast table had been compacted, a short restart stopped the job](bugs/bug-TX3-an-old-gap-stops-a-restart.md)
@@ -962,6 +967,7 @@
 - [UW2a. A source's first state still blocks it where it cannot be re-keyed](bugs/bug-UW2a-a-first-state-that-cannot-be-rekeyed.md)
 - [UW3. The advice for a re-keyed function's first timer ends in a blocked job](bugs/bug-UW3-advice-for-a-first-timer-ends-in-a-blocked-job.md)
 - [UW4. The topic that Tidewater makes for a broadcast table keeps its changes for only an hour](bugs/bug-UW4-a-tables-topic-keeps-only-an-hour.md)
+- [UW4b. A worker that starts reads a broadcast table's whole history](bugs/bug-UW4b-a-start-reads-a-tables-whole-history.md)
 - [UW5. The advice for starting a stopped job with a new graph hangs](bugs/bug-UW5-a-new-graph-for-a-job-that-is-down.md)
 - [V1. One slow request ran every worker out of memory](bugs/bug-V1-answers-behind-a-slow-request.md)
 - [V2. A spare's warm-up shared objects with the real job](bugs/bug-V2-warm-up-shares-objects.md)

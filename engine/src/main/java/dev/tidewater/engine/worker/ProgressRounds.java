@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides when a term's ranges confirm the ends of their partitions for the joins. A round ends in marks to every partition of
@@ -47,6 +48,7 @@ final class ProgressRounds {
     private final ControllerLink link;
     private final JobIdleness idleness;
     private final ClockFollower follower;
+    private final BooleanSupplier isGrowthUnwatched = this::isGrowthUnwatched;
     private final Map<String, FollowerWatch> replication = new HashMap<>();
     private long nextFollowNanos = Long.MIN_VALUE;
     private long wishNanos;
@@ -93,6 +95,10 @@ final class ProgressRounds {
         }
         isRoundOwed = !isIdle(now);
         followTicksIfUntold(now);
+        context.stages()
+                .order()
+                .standIn()
+                .tickWhile(isGrowthUnwatched, context.inputs().layout());
         scheduleRound(Math.max(now + CLOCK_STEP_NANOS, lastRoundNanos + pauseNanos), now);
     }
 
@@ -114,6 +120,16 @@ final class ProgressRounds {
             nextFollowNanos = now + IDLE_ROUND_NANOS;
             follower.catchUp();
         }
+    }
+
+    private boolean isGrowthUnwatched() {
+        return !link.hearsLeader()
+                && ranges.stream()
+                        .anyMatch(range -> range.whileOpen()
+                                                .map(open -> open.tables().progress())
+                                                .orElse(null)
+                                        instanceof ConfirmedEnds ends
+                                && ends.watchesAGrowth(context.inputs().layout()));
     }
 
     private boolean isIdle(long now) {

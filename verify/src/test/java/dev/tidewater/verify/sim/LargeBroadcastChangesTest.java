@@ -10,19 +10,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.adapters.kafka.JobTopicSettings;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Flow;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A broadcast table changes much or often. Nothing fails and Kafka has every row, so the job must keep up with no operator. */
 class LargeBroadcastChangesTest {
@@ -70,13 +75,27 @@ class LargeBroadcastChangesTest {
     }
 
     @Test
-    void aWideJobKeepsUpWithATableThatSeldomChanges() {
-        assertThat(secondsBehindInAWideJob(200)).isLessThan(2);
+    void aWorkerThatStartsAgainSoonGivesResults() {
+        assertThat(resultsSoonAfterARestart(0)).isEqualTo(4);
     }
 
     @Test
-    void alsoWithOneThatChangesAHundredTimesASecond() {
-        assertThat(secondsBehindInAWideJob(1)).as("seconds behind").isLessThan(2);
+    void alsoIfTheTableHasALongHistoryThatNoRangeNeeds() {
+        int results = resultsSoonAfterARestart(300);
+
+        KnownBug.expectFailure(
+                "UW4b", "results", () -> assertThat(results).as("results").isEqualTo(4));
+    }
+
+    @Test
+    void aWideJobKeepsUpWithATableThatSeldomChanges() {
+        assertThat(secondsBehindInAWideJob(200, Feature.LATEST_LEVEL)).isLessThan(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void alsoWithOneThatChangesAHundredTimesASecond(int level) {
+        assertThat(secondsBehindInAWideJob(1, level)).as("seconds behind").isLessThan(2);
     }
 
     /** A job that is down for a weekend needs the rows of that weekend. */
@@ -133,6 +152,18 @@ class LargeBroadcastChangesTest {
         return job.problems();
     }
 
+    private static int resultsSoonAfterARestart(int earlierChanges) {
+        StagedLookups job = new StagedLookups(StagedLookups.pricingEvents());
+        IntStream.range(0, earlierChanges).forEach(change -> changeALargeRow(job, change));
+        job.start();
+        slowDownNewWorkersBefore(earlierChanges, job);
+        job.cluster.workers().forEach(Machine::kill);
+        job.cluster.workers().forEach(job.cluster::boot);
+        job.use("key");
+        job.pass(15);
+        return job.results().size();
+    }
+
     private static void slowDownNewWorkersBefore(int earlierChanges, StagedLookups job) {
         job.cluster.tap((_, ports) -> LogTap.through(ports, (_, method, arguments) -> {
             if (method.getName().equals("read")
@@ -158,9 +189,10 @@ class LargeBroadcastChangesTest {
     }
 
     /** Eight partitions feed 128, with 200 events a second. A table of many partitions makes each step as costly to send as a wider job would. */
-    private static long secondsBehindInAWideJob(int stepsBetweenChanges) {
+    private static long secondsBehindInAWideJob(int stepsBetweenChanges, int level) {
         Job code = StagedLookups.pricing(pipeline -> behindAKeyBy(StagedLookups.timedEvents(pipeline)));
         StagedLookups job = new StagedLookups(code);
+        job.cluster.pinFeatureLevel(level);
         job.cluster.kafka().grow(INPUT, 8);
         job.cluster.kafka().grow(Cluster.TOPICS.inputOf(code.stages().getLast()), 128);
         job.cluster.kafka().grow(ROWS, 100);

@@ -1,16 +1,19 @@
 package dev.tidewater.engine.worker.ticks;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidewater.engine.controller.ticks.Ticker;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.ticks.Tick;
-import java.time.Duration;
+import dev.tidewater.engine.time.ticks.TopicEnds;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -185,7 +188,7 @@ class SourceWindowsTest extends TickedJob {
 
     @ParameterizedTest
     @EnumSource(names = {"REFUSED", "DENIED"})
-    void ticksThatKafkaRefusesDelayNobodyAndCountAgainOnceItDoesNot(Result.Fault fault) {
+    void ticksThatKafkaWillNotEvenDescribeDelayNobodyAndCountAgainOnceItDoes(Result.Fault fault) {
         lead();
         sendBetweenChanges(3, 1_000);
         failing.put(TICKS, fault);
@@ -194,34 +197,39 @@ class SourceWindowsTest extends TickedJob {
         assertThat(nowMillis() - askedMillis).isLessThan(10);
 
         failing.clear();
-        pass(2_000);
-        assertThat(find(1).isGap()).isTrue();
-        pass(1);
 
-        assertWindowOf(2, 5);
+        assertWindowOf(1, 3);
     }
 
     @Test
-    void aRangeWaitsOutAnElectionForTheTicks() {
+    void aRangeWaitsForTicksThatAreOfflineAndSaysSo() {
         lead();
         sendBetweenChanges(1, 1_000);
         failing.put(TICKS, Result.Fault.UNAVAILABLE);
-        loop.schedule(Duration.ofSeconds(9), failing::clear);
+        assertThat(windows.find(0, leaderEpoch, 1)).isNull();
+        pass(10);
+        assertThat(windows.find(0, leaderEpoch, 1)).isNull();
+        pass(600_000);
+        assertThat(windows.problem()).get().asString().contains(TICKS.topic());
+
+        failing.clear();
 
         assertWindowOf(0, 1);
+        assertThat(windows.problem()).isEmpty();
     }
 
     @Test
-    void itWaitsOnlyOnceForABrokerThatHangs() {
+    void soItDoesForABrokerThatHangs() {
         lead();
-        sendBetweenChanges(2, 1_000);
+        sendBetweenChanges(1, 1_000);
         silent.add(TICKS);
-        long askedMillis = nowMillis();
 
-        assertThat(find(0).isGap()).isTrue();
-        assertThat(find(1).isGap()).isTrue();
+        for (int minute = 0; minute < 10; minute++) {
+            assertThat(windows.find(0, leaderEpoch, 1)).isNull();
+            pass(60_000);
+        }
 
-        assertThat(nowMillis() - askedMillis).isLessThan(TickPages.PATIENCE.toMillis() + 10);
+        assertThat(windows.problem()).get().asString().contains(TICKS.topic(), "does not answer");
     }
 
     @Test
@@ -262,6 +270,32 @@ class SourceWindowsTest extends TickedJob {
         }
     }
 
+    @Test
+    void anotherControllerProvesTheOrderOfARecordWhoseFirstWitnessDiedAtTheEndOfAPage() {
+        for (int number = 1; number < TickPages.TICKS_PER_PAGE; number++) {
+            append(1, number, 0);
+        }
+        append(1, TickPages.TICKS_PER_PAGE, 1);
+        append(2, 1, 1);
+        append(2, 2, 1);
+
+        assertThat(windows.ticksAfter(0, leaderEpoch)).isNull();
+        pass(100);
+
+        assertThat(windows.ticksAfter(0, leaderEpoch))
+                .extracting(Tick::writer, Tick::number)
+                .containsExactly(tuple(2L, 2L));
+    }
+
+    private void append(long writer, long number, long end) {
+        pass(50);
+        TopicEnds ends =
+                new TopicEnds(INPUT.topic(), TopicId.UNKNOWN, List.of(end), List.of(leaderEpoch), List.of(), true);
+        Tick tick =
+                new Tick("this", nowMillis(), nowMillis(), List.of(ends), TableCut.NONE, 0, 0, writer, number, 0, 0);
+        log.append(TICKS, Tick.FORMAT.encode(tick), _ -> {});
+    }
+
     private SourceWindows windowsOf(Partition partition) {
         return new SourceWindows(order, partition, true, () -> position, () -> WatermarkRule.NONE, _ -> Long.MIN_VALUE);
     }
@@ -280,7 +314,7 @@ class SourceWindowsTest extends TickedJob {
 
     private void confirm() {
         Reading asked = order.asking();
-        log.confirmPosition(INPUT, end -> windows.onConfirmed(((Result.Ok<Position>) end).value(), asked));
+        log.confirmPosition(INPUT, end -> windows.onConfirmed(((Result.Ok<Position>) end).value(), asked, 0));
         pass(1);
     }
 

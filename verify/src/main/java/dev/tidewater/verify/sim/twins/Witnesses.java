@@ -54,7 +54,8 @@ final class Witnesses {
             hasController |= hasStarted(controller, nowMillis);
         }
         controlledMillis = hasController ? nowMillis : controlledMillis;
-        if (!hasController && (!areWorkersSettled || hasInputGrownSince(controlledMillis))) {
+        if (!hasController
+                && (!areWorkersSettled || hasInputGrownSince(Math.max(controlledMillis, nowMillis - START_MILLIS)))) {
             twin.history.gaps().add(nowMillis - POLL_MILLIS, nowMillis);
         }
         if (twin.recipe().raisesLevel() && !hasLatestLevel) {
@@ -67,7 +68,7 @@ final class Witnesses {
         twin.world.timeline().after(POLL_MILLIS * Timeline.MILLIS, this::follow);
     }
 
-    /** Workers follow a growth only on a leader's word, and until then they do not read that topic. */
+    /** Workers watch the new partitions of an input only once they have seen it grow, and have missed the leader. */
     private boolean hasInputGrownSince(long millis) {
         return Script.TOPICS.stream()
                 .anyMatch(topic -> twin.history.growthsOf(topic).ceilingKey(millis) != null);
