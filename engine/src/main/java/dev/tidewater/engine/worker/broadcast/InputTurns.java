@@ -128,15 +128,14 @@ final class InputTurns implements TurnSource, Arrivals {
 
     @Override
     public @Nullable RecordWindow windowOf(InputQueue source, long offset, int leaderEpoch) {
-        PartitionTurns turns = turnsOf(source);
-        RecordWindow window = turns.advanceThrough(offset) ? ends.windows().find(turns.partition(), offset, leaderEpoch) : null;
-        return window == null ? null : cuts.inOrderOf(window, turns.turnAt(offset));
+        return turnsOf(source).advanceThrough(offset)
+                ? ends.windows().find(source.range().partition(), offset, leaderEpoch)
+                : null;
     }
 
     @Override
     public long endOfWindowAt(InputQueue source, long offset) {
-        long end = ends.windows().endOfWindowAt(source.range().partition(), offset);
-        return turnsOf(source).endOfTurnAt(offset, end);
+        return ends.windows().endOfWindowAt(source.range().partition(), offset);
     }
 
     @Override

@@ -162,13 +162,6 @@ final class WindowCuts {
         return doFit;
     }
 
-    /** The window by which a record takes its place among other partitions'. Where timers go by timestamps, it has the cut that those chose. */
-    RecordWindow inOrderOf(RecordWindow window, Turn turn) {
-        return isExact(window) || !namesEveryTable(turn.cut()) || !shared.joins().has(Feature.TIMERS_BY_STAMPS)
-                ? window
-                : new RecordWindow(window.afterMillis(), window.byMillis(), window.isGap(), window.cutBefore(), turn.cut());
-    }
-
     /** For the timers that a record fires. Where they see the end of a gap, they see the latest of a table whose end is unknown. */
     Turn forTimers(Turn ofRecord) {
         return shared.joins().has(Feature.TIMERS_BY_STAMPS)
