@@ -26,6 +26,7 @@ A gap is a time in which no node was waiting for an answer that came. Width alon
 - A lookup can see rows that are later by up to its window. That is at most 1 s, unless some clock has been seen to be wrong.
 - In a window of over 1 s, a clock that newly falls behind by over 0.4 s, and by less than the window, can miss changes until one of its records is stamped before its window. No system could know better: the same offsets and timestamps come from a sound sender.
 - A broker that steadily lags the others by up to 1 s widens all windows. One that lags by more puts only its own partitions in a gap.
+- A Kafka that slows at once, before any quota is announced, looks like an outage for a round or two. That is a gap, and is reported. A simulated pause of 1 s with no warning made one of 8 s.
 - A backlog waits while its ticks cannot be read ([OS3](../bugs/bug-OS3-unreadable-ticks-are-a-silent-gap.md)).
 
 ## Wrong guesses

@@ -21,13 +21,19 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A broadcast table does not answer for a while, and the windows that close meanwhile are priced much later. Each round changes the price
  * and sends an event, which closes the window of three rounds before. A result is its round times {@link #PER_ROUND}, and its price.
+ *
+ * <p>At level 3 a window sees the end of the stall, and from level 4 what its timestamps choose before that.
  */
+@ParameterizedClass
+@ValueSource(ints = {3, 4})
 class BroadcastStallsTest {
     private static final long PER_ROUND = 1_000;
     private static final int FIRST_ROUND = 5;
@@ -39,6 +45,11 @@ class BroadcastStallsTest {
     private static final String BLOCKING = "10";
 
     private final AtomicBoolean isBlocked = new AtomicBoolean();
+    private final int level;
+
+    BroadcastStallsTest(int level) {
+        this.level = level;
+    }
 
     @ParameterizedTest
     @CsvSource({
@@ -160,6 +171,7 @@ class BroadcastStallsTest {
                         (window, row) -> window.startMillis() * PER_ROUND + StagedPrices.priceOf(row))
                 .to(StagedCounts.COUNTS);
         StagedPrices job = new StagedPrices(pipeline.job()) {};
+        job.cluster.pinFeatureLevel(level);
         job.startOneWorker();
         return job;
     }

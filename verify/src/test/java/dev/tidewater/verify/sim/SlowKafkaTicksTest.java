@@ -50,9 +50,24 @@ class SlowKafkaTicksTest {
     @Test
     void norUnderARequestQuota() {
         job.start();
-        Runnable lift = throttleTheControllers();
+        Runnable lift = throttleTheControllers(300);
 
         sendWhileAway(Away.WORKERS, 3_000);
+        lift.run();
+
+        assertNoMissAndNoGap();
+    }
+
+    /** The short pauses have announced the quota, but say nothing of the long ones. */
+    @Test
+    void norIfItsPausesGrowAtOnce() {
+        job.start();
+        Runnable liftTheShort = throttleTheControllers(50);
+        job.pass(5);
+        liftTheShort.run();
+        Runnable lift = throttleTheControllers(1_000);
+
+        sendWhileAway(Away.WORKERS, 20_000);
         lift.run();
 
         assertNoMissAndNoGap();
@@ -108,7 +123,7 @@ class SlowKafkaTicksTest {
     @Test
     void norDoTheyUnderAQuotaIfAnotherSenderIsSlow() {
         job.start();
-        Runnable lift = throttleTheControllers();
+        Runnable lift = throttleTheControllers(300);
         job.whileTheWorkersAreAway(() -> job.rounds(20, () -> {
             job.use("sound");
             job.useByASlowClock("slow", 3_000);
@@ -137,10 +152,10 @@ class SlowKafkaTicksTest {
         assertThat(job.status().gaps()).isEmpty();
     }
 
-    private Runnable throttleTheControllers() {
+    private Runnable throttleTheControllers(long pauseMillis) {
         Set<String> hosts =
                 job.cluster.controllers().stream().map(Machine::host).collect(Collectors.toSet());
-        return job.world.weather().slowness().throttle(hosts, 300 * MILLIS);
+        return job.world.weather().slowness().throttle(hosts, pauseMillis * MILLIS);
     }
 
     /** Each event answers a change at once. */
