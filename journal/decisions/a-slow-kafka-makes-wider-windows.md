@@ -26,9 +26,10 @@ A gap is a time in which no node was waiting for an answer that came. Width alon
 - A lookup can see rows that are later by up to its window. That is at most 1 s, unless some clock has been seen to be wrong.
 - In a window of over 1 s, a clock that newly falls behind by over 0.4 s, and by less than the window, can miss changes until one of its records is stamped before its window. No system could know better: the same offsets and timestamps come from a sound sender.
 - A broker that steadily lags the others by up to 1 s widens all windows. One that lags by more puts only its own partitions in a gap.
-- A Kafka that slows at once, before any quota is announced, looks like an outage for a round or two. That is a gap, and is reported. A simulated pause of 1 s with no warning made one of 8 s.
+- A Kafka that slows at once, before any quota is announced, looks like an outage for a round or two. That is a gap, and is reported. 
 - A backlog waits while its ticks cannot be read ([OS3](../bugs/bug-OS3-unreadable-ticks-are-a-silent-gap.md)).
 
 ## Wrong guesses
 - **"Each poller can learn by itself."** A worker polls a table only when a record needs it, so the first record after Kafka had become slow lost its table. A node's questions now share what they learn.
+- **"A step that waits out a quota needs no test of its own."** Its planted bug survived, and the stricter test then failed without it. The stopwatch read the clock twice, and a timer that fired between the two readings ended the step.
 - **"Complete ticks will cure a quota."** They end the misses. But a round then takes six seconds, and beside a slow clock that is how late the rows are.

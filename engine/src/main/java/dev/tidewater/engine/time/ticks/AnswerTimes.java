@@ -37,9 +37,9 @@ public final class AnswerTimes {
 
         /** How much longer an answer is worth waiting for. A quota counts from the moment at which a broker announces it. */
         public long nanosLeft() {
-            boolean isThrottled =
-                    elapsedNanos() >= patienceNanos && ports.log().throttling().isPresent();
-            return patienceNanos + (isThrottled ? THROTTLED_NANOS : 0) - elapsedNanos();
+            long leftNanos = patienceNanos - elapsedNanos();
+            boolean isThrottled = leftNanos <= 0 && ports.log().throttling().isPresent();
+            return leftNanos + (isThrottled ? THROTTLED_NANOS : 0);
         }
 
         /** The time so far, if a slow Kafka explains it. After an outage, or a pause of this node, it is 0. */
