@@ -739,6 +739,7 @@
 - [RD1. A merge and a restart give a range that is behind later broadcast rows](bugs/bug-RD1-a-merge-and-a-restart-give-later-rows.md)
 - [RD2. A change that Kafka held up hides later changes of another spelling](bugs/bug-RD2-a-held-change-hides-later-ones.md)
 - [RD3. A follower's stall of 2 s stops a `join`](bugs/bug-RD3-a-followers-stall-stops-a-join.md)
+- [RD3b. A follower's stall stops a `join` if its worker is away meanwhile](bugs/bug-RD3b-a-followers-stall-while-the-worker-is-away.md)
 - [RD4. A dead broker stops a `join` that has two senders](bugs/bug-RD4-a-dead-broker-stops-a-join.md)
 - [RD5. Behind a `keyBy`, `status` says healthy for a while in an old backlog](bugs/bug-RD5-an-old-backlog-passes-for-healthy.md)
 - [RP13. An empty fetch from tiered storage was taken for compaction](bugs/bug-RP13-empty-fetch-from-tiered-storage.md)
@@ -919,6 +920,7 @@
 - [TW6. After a growth, timing decided which events are late](bugs/bug-TW6-lateness-after-a-growth.md)
 - [TW7. After a move, a lookup behind a `join` sees later rows](bugs/bug-TW7-lookup-behind-a-join-that-starts-late.md)
 - [TWL1. The twins expected a late record to wait where it must not](bugs/bug-TWL1-the-twins-made-a-late-record-wait.md)
+- [TWL2. A controller's death let an old partition run ahead of a new one](bugs/bug-TWL2-a-dead-witness-lets-an-old-partition-run-ahead.md)
 - [TX1. A broadcast lookup behind a `join` forgot a slow clock](bugs/bug-TX1-a-lookup-behind-a-join-forgets-a-slow-clock.md)
 - [TX2. After an election, a broadcast lookup forgot a slow clock](bugs/bug-TX2-an-election-excuses-a-slow-clock.md)
 - [TX3. Once a broadcast table had been compacted, a short restart stopped the job](bugs/bug-TX3-an-old-gap-stops-a-restart.md)
@@ -965,6 +967,7 @@
 - [UW2a. A source's first state still blocks it where it cannot be re-keyed](bugs/bug-UW2a-a-first-state-that-cannot-be-rekeyed.md)
 - [UW3. The advice for a re-keyed function's first timer ends in a blocked job](bugs/bug-UW3-advice-for-a-first-timer-ends-in-a-blocked-job.md)
 - [UW4. The topic that Tidewater makes for a broadcast table keeps its changes for only an hour](bugs/bug-UW4-a-tables-topic-keeps-only-an-hour.md)
+- [UW4b. A worker that starts reads a broadcast table's whole history](bugs/bug-UW4b-a-start-reads-a-tables-whole-history.md)
 - [UW5. The advice for starting a stopped job with a new graph hangs](bugs/bug-UW5-a-new-graph-for-a-job-that-is-down.md)
 - [V1. One slow request ran every worker out of memory](bugs/bug-V1-answers-behind-a-slow-request.md)
 - [V2. A spare's warm-up shared objects with the real job](bugs/bug-V2-warm-up-shares-objects.md)
