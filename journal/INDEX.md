@@ -259,6 +259,7 @@
 - [A9. An upgrade that wrote a join from its other side was accepted, and read stored orders as payments](bugs/bug-A9-sides-of-a-join.md)
 - [AC1. One input exhausted each worker's heap](bugs/bug-AC1-input-exhausts-the-heap.md)
 - [AC2. Nested empty Avro records hung a worker](bugs/bug-AC2-avro-empty-records.md)
+- [AF1. The autoscaler rescales for bursts that it used to ride out](bugs/bug-AF1-the-autoscaler-follows-short-bursts.md)
 - [AU1. After a full stop or a restore, windows and timers see broadcast tables as of its end](bugs/bug-AU1-windows-of-a-full-stop-get-later-rows.md)
 - [AU1b. In a gap, the timers of an input that has grown get later rows](bugs/bug-AU1b-timers-of-a-grown-input-in-a-gap.md)
 - [AU2. In a gap, a sender whose clock was always a little slow misses changes](bugs/bug-AU2-a-clock-that-was-always-slow-misses-changes.md)

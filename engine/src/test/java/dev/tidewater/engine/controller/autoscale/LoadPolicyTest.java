@@ -2,6 +2,7 @@ package dev.tidewater.engine.controller.autoscale;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.autoscale.LoadPolicy.Limits;
 import dev.tidewater.engine.controller.autoscale.LoadPolicy.Tuning;
 import dev.tidewater.engine.controller.autoscale.Workload.Condition;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +54,20 @@ class LoadPolicyTest {
             assertThat(day.longestShortfall()).as("%s", day).isLessThan(60);
             assertThat(day.harmfulShrinks()).as("%s", day).isZero();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"QUARTER_HOURS, 0", "HALF_HOURLY_SURGE, 5", "BATCHES, 4"})
+    void andWithAsFewAsBeforeIfTheLoadComesInBursts(LoadTrace trace, int mostRescales) {
+        int rescales = LongStream.rangeClosed(1, 3)
+                .mapToInt(seed -> trace.follow(Tuning.DEFAULT, seed).rescales())
+                .max()
+                .orElseThrow();
+
+        KnownBug.expectFailure(
+                "AF1",
+                "rescales a day",
+                () -> assertThat(rescales).as("rescales a day").isLessThanOrEqualTo(mostRescales));
     }
 
     @Test
