@@ -71,6 +71,11 @@ public final class AnswerTimes {
         return new Stopwatch();
     }
 
+    /** By how much more than a near Kafka's an answer may be late. */
+    public long slownessMillis() {
+        return Duration.ofNanos(learntNanos() - LEAST_PATIENCE_NANOS).toMillis();
+    }
+
     private long learntNanos() {
         return hasLearnt
                 ? Math.max(LEAST_PATIENCE_NANOS, 2 * Math.max(slowestNanos, earlierSlowestNanos))

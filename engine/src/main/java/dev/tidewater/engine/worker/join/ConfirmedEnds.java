@@ -40,6 +40,9 @@ public final class ConfirmedEnds implements InputProgress {
     /** Less than the pause between two idle rounds. */
     private static final long STALL_MILLIS = SourceTime.SENDING_MILLIS / 2;
 
+    /** A sample of the followers takes up to so many answers in turn, whose delay in a slow Kafka is no stall. */
+    private static final int ANSWERS_PER_SAMPLE = 6;
+
     private record Source(InputQueue input, SteppedTime ends) {}
 
     private final List<Source> sources;
@@ -149,7 +152,8 @@ public final class ConfirmedEnds implements InputProgress {
             followers.keepUp(partitions, 2 * roundNanos);
             standsStill = false;
         }
-        if (followers.findsWaitOver(STALL_MILLIS)) {
+        if (followers.findsWaitOver(
+                STALL_MILLIS + ANSWERS_PER_SAMPLE * order.answerTimes().slownessMillis())) {
             outages.onTrouble(timeOfDay.nowMillis());
         }
     }
