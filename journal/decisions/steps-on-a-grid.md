@@ -19,6 +19,7 @@ One worker, a controller and a broker had four cores of a busy machine. The job 
 | partitions behind the `keyBy` | build | the oldest event's wait at the end |
 | --- | --- | --- |
 | 512 | 47b3386f1, in the outside test | 36 to 95 s, and rising |
+| 512 | the last one below, on cores that other tests kept full | 1.2 s; 1.4 s before the table changed |
 | 960 | with the grid and the packing, while builds and simulations shared its cores | 26 s, and rising |
 | 960 | and with a short way for a step that is known, on cores of its own | 2.1 s; 1.6 s before the table changed |
 
