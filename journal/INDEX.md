@@ -414,6 +414,7 @@
 - [FK1. A range's other keys wait while a join by foreign key sends a large change](bugs/bug-FK1-other-keys-wait-for-a-large-change.md)
 - [FK2. In a re-keyed stage, the watermark went back after a late event](bugs/bug-FK2-a-late-event-raised-the-watermark.md)
 - [FL1. A backlog of a few seconds can move a quarter of a large job's state](bugs/bug-FL1-a-passing-backlog-moves-the-fleet.md)
+- [FL1b. A plain rescale stopped all results while a partition was quiet](bugs/bug-FL1b-a-move-waits-for-idleness.md)
 - [FL2. When many links to the brokers are slow, workers are fenced in vain](bugs/bug-FL2-slow-links-fence-many-workers.md)
 - [FL20. After a restart of thousands of workers, the controllers depose each other](bugs/bug-FL20-leaders-depose-each-other.md)
 - [FL21. One silent member stops all collection](bugs/bug-FL21-a-silent-member-stops-collection.md)
@@ -649,6 +650,7 @@
 - [OD3. Timers passed the events that a join held](bugs/bug-OD3-timers-pass-held-events.md)
 - [OD5. A later stage's timers fired while the job asked about a growth](bugs/bug-OD5-timers-pass-a-question-about-growth.md)
 - [OD6. Behind an idle partition, a backlog sees later broadcast rows](bugs/bug-OD6-an-idle-table-gives-a-backlog-later-rows.md)
+- [OD6b. After a move or a brief outage, timers behind an idle partition see later broadcast rows](bugs/bug-OD6b-a-brief-outage-behind-an-idle-partition.md)
 - [OD7. Early results gave the closed windows of a backlog later broadcast rows](bugs/bug-OD7-early-results-give-closed-windows-later-rows.md)
 - [OD8. One event that came before its broadcast row gives a whole backlog later rows](bugs/bug-OD8-one-missing-row-gives-all-keys-later-rows.md)
 - [OD8b. Thousands of keys that saw ahead give the rest of a backlog later rows](bugs/bug-OD8b-too-many-keys-ahead.md)

@@ -70,14 +70,50 @@ class LaterPricesInABacklogTest {
     }
 
     @Test
+    void norAfterABriefOutage() {
+        List<Priced> wrong = pricedBehindAnIdleTable((job, _) -> {
+            job.cluster.workers().forEach(Machine::kill);
+            job.rounds(8);
+            job.cluster.workers().forEach(job.cluster::boot);
+            job.rounds(32);
+            job.pass(60);
+        });
+
+        KnownBug.expectFailure("OD6b", LATER, () -> assertNone(wrong));
+    }
+
+    @Test
     void norIfItsWorkerDiesAgainBeforeTheTableCountsAsIdle() {
         assertNone(pricedBehindAnIdleTable((job, sends) -> {
             job.cluster.workers().forEach(Machine::kill);
             sends.run();
             job.cluster.workers().forEach(job.cluster::boot);
             job.pass(10);
-            job.whileTheWorkersAreAway(() -> {});
+            job.whileTheWorkersAreAway(() -> job.pass(20));
         }));
+    }
+
+    @Test
+    void aMoveHoldsNoEventUntilAQuietPartitionIsIdle() {
+        EventTime<String> idling = EventTime.<String>ofRecords(Duration.ZERO).idleAfter(Duration.ofSeconds(10));
+        StagedLookups job = new StagedLookups(StagedLookups.pricing(
+                pipeline -> pipeline.from(Job.reading(INPUT, TEXT, TEXT).eventTime(idling))
+                        .keyBy(_ -> "all", TEXT, TEXT)
+                        .process("echoes", new Echoing())));
+        job.cluster.kafka().grow(INPUT, 2);
+        job.setThePrice();
+        job.startOneWorker();
+        Runnable event = () -> job.use(job.keyIn(0, 2));
+        job.rounds(60, event);
+        job.use(job.keyIn(1, 2));
+        String owner = job.busyWorkers().getFirst();
+        job.cluster.addWorker("heir");
+        job.rounds(6, event);
+        job.operator.client().command(new Command.Drain(owner), _ -> {});
+        job.rounds(20, event);
+
+        assertThat(job.busyWorkers()).containsExactly("heir");
+        assertNone(job.mispriced(87));
     }
 
     @Test
@@ -405,6 +441,18 @@ class LaterPricesInABacklogTest {
             throw new IllegalStateException("the job has not been mended");
         }
         return !event.endsWith(BLOCKS);
+    }
+
+    /** Its timers give nothing. */
+    private record Echoing() implements ProcessFunction<String, String, String> {
+        @Override
+        public void process(String key, String event, Context context, Consumer<String> out) {
+            context.timers().set(Timer.inEventTime(context.timestampMillis() + 1));
+            out.accept(event);
+        }
+
+        @Override
+        public void onTimer(String key, Timer timer, Context context, Consumer<String> out) {}
     }
 
     /** Gives its key, which is a time, just after each event's own time or at that one. */

@@ -15,14 +15,34 @@ final class IdleSchedule {
     /** When the last record that this owner has met arrived. */
     private long heardMillis = WatermarkRule.NONE;
 
-    /** @param clockAheadMillis by how much that clock is ahead of the time of day */
-    IdleSchedule(Idleness idleness, LongSupplier clockAheadMillis) {
+    private final long startMillis;
+
+    /** Whether the range began behind its input, and has since seen neither a rise nor a new record. */
+    private boolean owesARise;
+
+    /**
+     * @param clockAheadMillis by how much that clock is ahead of the time of day
+     * @param awayMillis for how long before its start no owner is known to have kept up
+     */
+    IdleSchedule(Idleness idleness, LongSupplier clockAheadMillis, long startMillis, long awayMillis) {
+        this.startMillis = startMillis;
+        this.owesARise = awayMillis > Math.max(idleness.timeoutMillis(), LookupTime.BRIEF_MILLIS);
         this.idleness = idleness;
         this.clockAheadMillis = clockAheadMillis;
     }
 
     void onRecord(long arrivalMillis) {
         heardMillis = Math.max(heardMillis, arrivalMillis);
+        owesARise &= heardMillis <= startMillis;
+    }
+
+    void onRise() {
+        owesARise = false;
+    }
+
+    /** If not, a rise that comes late is late for a job that keeps up too, and nothing need wait for it. */
+    boolean owesARise() {
+        return owesARise;
     }
 
     /** When a watermark would begin to rise if no record came. It is the end of time if nothing is known of the partition's last one. */

@@ -206,9 +206,9 @@ final class PartitionTurns implements ReadListener {
         return ProposedWatermark.orNone(queue.watermark());
     }
 
-    /** When idleness would raise that in a job that kept up, or the end of time. */
+    /** When idleness would raise that in a job that kept up. It is the end of time unless this one has not. */
     long idleRiseMillis() {
-        return schedule == null ? Long.MAX_VALUE : schedule.riseMillisOf(watermark());
+        return schedule == null || !schedule.owesARise() ? Long.MAX_VALUE : schedule.riseMillisOf(watermark());
     }
 
     /** Finds the turns up to and with an offset. Returns false if it has to wait for one. */
@@ -259,6 +259,9 @@ final class PartitionTurns implements ReadListener {
             case Raise raise -> {
                 if (!riseThrough(raise, ready)) {
                     return false;
+                }
+                if (schedule != null) {
+                    schedule.onRise();
                 }
                 window = null;
                 ready = null;

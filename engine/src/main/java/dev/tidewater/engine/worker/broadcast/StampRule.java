@@ -284,7 +284,7 @@ final class StampRule {
                 && source.readMillis() <= nowMillis + SourceTime.PROMPT_MILLIS;
     }
 
-    private long sentAfterMillis() {
+    long sentAfterMillis() {
         return joins.unreadSinceMillis(progress).orElse(inheritedSentAfterMillis);
     }
 

@@ -93,7 +93,8 @@ final class WindowCuts {
     }
 
     IdleSchedule scheduleOf(Idleness idleness) {
-        return new IdleSchedule(idleness, () -> nowMillis() - shared.clock().nowMillis());
+        long awayMillis = shared.clock().nowMillis() - Math.max(0, stamps.sentAfterMillis());
+        return new IdleSchedule(idleness, () -> nowMillis() - shared.clock().nowMillis(), nowMillis(), awayMillis);
     }
 
     /** Those that came after a time, beyond a cut. */
