@@ -2,6 +2,7 @@
 // of the three may fall behind or move. A savepoint is a move of all three at a moment when the topic between them is empty.
 // A cut is the number of changes that a record sees. Each sender's watermark passes the timer with one of its records.
 // The last sender's records may be for other ranges, so that only its marks come here.
+// Feature level 4 gives up stepsKeepGapsEnd, so that sound clocks get the rows of a calm run.
 
 mtype = {
     awaitProgress,      // without it: ownRow
@@ -9,7 +10,7 @@ mtype = {
     sendSteps,          // without it: timersRow
     storeSteps,         // without it: timersRow
     storeUnsentSteps,   // without it: timersRow
-    stepsKeepGapsEnd,   // without it: timerMissesNothing. Feature level 4 gives that up, so that sound clocks get the rows of calm
+    stepsKeepGapsEnd,   // without it: timerMissesNothing
     oneRecordForBoth,   // without it: timersRow
     capByProgress,      // without it: ownRow
     capByHeld,          // without it: notLate
