@@ -15,7 +15,7 @@ From feature level 4, a change's mark names its partition, and each row has a no
 
 Across two topics only windows count. So they do within one partition across a reset that has rewound the input.
 
-The last row has two exceptions. If just one change is stamped before its own window, the ends of the windows decide, unless both lie in one gap or one tick ([FC4](../bugs/bug-FC4-a-backdated-change-wins-if-it-is-read-last.md)). And if a growth has moved one key, its earlier partition is read first. A timestamp overrules that only if a broker gave it, or it lies within its window.
+The last row has two exceptions. If just one change is stamped before its own window, the ends of the windows decide, unless both lie in one gap or one tick ([FC4](../bugs/bug-FC4-a-backdated-change-wins-if-it-is-read-last.md)). And if a growth has moved one key, its earlier partition is read first. A timestamp overrules that only if it differs, and a broker gave it or it lies within its window.
 
 ## What we weighed
 | option | why not |
@@ -28,6 +28,8 @@ The last row has two exceptions. If just one change is stamped before its own wi
 
 ## What stays
 In a gap, and within one tick of a backlog, backdated changes go by their timestamps. After a restore, that gap begins at the last commit of the later one's partition, which may be old. So do two changes within 0.1 s whose senders' clocks differ by under 0.4 s.
+
+If a topic grows in a gap, and one writer's timestamps go back across the growth but stay within the gap, its earlier change wins. Its log looks just like that of two sound writers. An outside test showed that for joins of tables and rankings, which had been right there. It also showed a tombstone that lost a tie with its own key's row, which is mended.
 
 Two writers that straddled a growth before the job was created are loaded in the order of the partitions, unless brokers stamp the topic. Their log looks just like that of one writer who backdates.
 

@@ -585,6 +585,18 @@ class OrderOfRowChangesTest {
         }
 
         @Test
+        void alsoIfItsTombstoneHasTheTimestampOfTheRow() {
+            startAndGrow();
+            whileAway(cluster.machines(), () -> {
+                long stampMillis = nowMillis();
+                LOWER.forEach(key -> write(only(ROWS), key, "replaced", stampMillis));
+                LOWER.forEach(key -> write(partitionOf(ROWS, key), key, null, stampMillis));
+            });
+
+            assertThat(lookUpEachRow()).containsOnly("none");
+        }
+
+        @Test
         void ordersTwoWritersByTheirTimestampsInAFullStop() {
             startAndGrow();
             whileAway(cluster.machines(), this::changeByEachWriter);

@@ -166,7 +166,8 @@ final class RowOrder {
         boolean isOfAnotherReading = arePlaced && (difference >>> TOPIC_SHIFT != 0 || (difference & ~REWIND_MASK) == 0);
         // Such a key has moved in a growth, and its earlier partition is read first. Only a writer that learnt late of
         // the growth makes that wrong.
-        boolean keepsItsPlace = change.origin == other.origin && !(arePlaced && stampTellsArrival());
+        boolean keepsItsPlace = change.origin == other.origin
+                && (change.stampMillis == other.stampMillis || !(arePlaced && stampTellsArrival()));
         return (isOfAnotherReading || keepsItsPlace)
                 ? arePlaced && rule.isSurelyBefore(change.arrivedByMillis, other.sentAfterMillis)
                 : precedes(other.stampMillis, other.sentAfterMillis, other.arrivedByMillis);
