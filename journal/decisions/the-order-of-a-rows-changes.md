@@ -27,9 +27,11 @@ The last row has two exceptions. If just one change is stamped before its own wi
 | The partition in the mark's sorted bytes | Savepoints keep those as the keys of held records. So only envelopes and held events have the longer form. |
 
 ## What stays
-In a gap, and within one tick of a backlog, backdated changes go by their timestamps. After a restore, that gap begins at the last commit of the later one's partition, which may be old. So do two changes within 0.1 s whose senders' clocks differ by under 0.4 s.
+In a gap, and within one tick of a backlog, backdated changes go by their timestamps. So do two changes within 0.1 s whose senders' clocks differ by under 0.4 s.
 
 If a topic grows in a gap, and one writer's timestamps go back across the growth but stay within the gap, its earlier change wins. Its log looks just like that of two sound writers. An outside test showed that for joins of tables and rankings, which had been right there. It also showed a tombstone that lost a tie with its own key's row, which is mended.
+
+After a restore, a gap begins at the last commit of its partition, which may be old. An outside test showed that two backdated changes then went by their timestamps, though the first was in the savepoint. One that was seen to arrive now comes before one that was found much later.
 
 Two writers that straddled a growth before the job was created are loaded in the order of the partitions, unless brokers stamp the topic. Their log looks just like that of one writer who backdates.
 

@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.verify.sim.cluster.Cluster;
 import static dev.tidewater.verify.sim.StagedCounts.INPUT;
 import static dev.tidewater.verify.sim.StagedResults.RESULTS;
 import static dev.tidewater.verify.sim.StagedResults.ROWS;
@@ -469,6 +470,23 @@ class OrderOfRowChangesTest {
             List<String> rows = lookUpEachRow();
 
             assertThat(rows).containsOnly("newer");
+        }
+
+        /** A restored job has no ticks either, so the idle partition's window begins before the first changes. */
+        @Test
+        void keepsABackdatedChangeThatFollowsAnotherOnceTheTicksAreLost() {
+            startJoining();
+            List<SimPartition> partitions = cluster.kafka().partitions(ROWS);
+            write(partitions.get(1), "filler", "nobody idle", nowMillis());
+            pass(3);
+            LOWER.forEach(customer -> write(partitions.get(0), "a " + customer, customer + " older", nowMillis() - 300_000));
+            pass(3);
+            whileAway(cluster.machines(), () -> {
+                cluster.kafka().recreate(Cluster.TOPICS.ticks(), 1);
+                LOWER.forEach(customer -> write(partitions.get(1), "b " + customer, customer + " newer", nowMillis() - 600_000));
+            });
+
+            assertThat(lookUpEachRow()).containsOnly("newer");
         }
 
         /** Most such pairs lie within one tick. */

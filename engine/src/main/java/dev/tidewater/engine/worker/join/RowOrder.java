@@ -195,6 +195,12 @@ final class RowOrder {
         if (isOneEarly && showsWhichCameFirst(sentAfterMillis, arrivedByMillis)) {
             return change.arrivedByMillis < arrivedByMillis && sentAfterMillis != WatermarkRule.NONE;
         }
+        // Two such stamps may still be in order, unless the other change was seen to arrive long before this one was found.
+        if (isEarly
+                && arrivedByMillis <= sentAfterMillis + SourceTime.PROMPT_MILLIS
+                && change.arrivedByMillis > arrivedByMillis + SourceTime.PROMPT_MILLIS) {
+            return false;
+        }
         return change.stampMillis == stampMillis ? winsATie : change.stampMillis < stampMillis;
     }
 
