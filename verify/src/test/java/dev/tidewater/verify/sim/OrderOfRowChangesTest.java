@@ -1,6 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.verify.sim.cluster.Cluster;
 import static dev.tidewater.verify.sim.StagedCounts.INPUT;
 import static dev.tidewater.verify.sim.StagedResults.RESULTS;
 import static dev.tidewater.verify.sim.StagedResults.ROWS;
@@ -19,6 +18,7 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.jobs.Spellings;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import java.time.Duration;
@@ -479,11 +479,13 @@ class OrderOfRowChangesTest {
             List<SimPartition> partitions = cluster.kafka().partitions(ROWS);
             write(partitions.get(1), "filler", "nobody idle", nowMillis());
             pass(3);
-            LOWER.forEach(customer -> write(partitions.get(0), "a " + customer, customer + " older", nowMillis() - 300_000));
+            LOWER.forEach(
+                    customer -> write(partitions.get(0), "a " + customer, customer + " older", nowMillis() - 300_000));
             pass(3);
             whileAway(cluster.machines(), () -> {
                 cluster.kafka().recreate(Cluster.TOPICS.ticks(), 1);
-                LOWER.forEach(customer -> write(partitions.get(1), "b " + customer, customer + " newer", nowMillis() - 600_000));
+                LOWER.forEach(customer ->
+                        write(partitions.get(1), "b " + customer, customer + " newer", nowMillis() - 600_000));
             });
 
             assertThat(lookUpEachRow()).containsOnly("newer");

@@ -195,7 +195,8 @@ final class RowOrder {
         if (isOneEarly && showsWhichCameFirst(sentAfterMillis, arrivedByMillis)) {
             return change.arrivedByMillis < arrivedByMillis && sentAfterMillis != WatermarkRule.NONE;
         }
-        // Two such stamps may still be in order, unless the other change was seen to arrive long before this one was found.
+        // Two such stamps may still be in order, unless the other change was seen to arrive long before this one was
+        // found.
         if (isEarly
                 && arrivedByMillis <= sentAfterMillis + SourceTime.PROMPT_MILLIS
                 && change.arrivedByMillis > arrivedByMillis + SourceTime.PROMPT_MILLIS) {
