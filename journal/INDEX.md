@@ -259,6 +259,7 @@
 - [A9. An upgrade that wrote a join from its other side was accepted, and read stored orders as payments](bugs/bug-A9-sides-of-a-join.md)
 - [AC1. One input exhausted each worker's heap](bugs/bug-AC1-input-exhausts-the-heap.md)
 - [AC2. Nested empty Avro records hung a worker](bugs/bug-AC2-avro-empty-records.md)
+- [AF1. The autoscaler rescales for bursts that it used to ride out](bugs/bug-AF1-the-autoscaler-follows-short-bursts.md)
 - [AU1. After a full stop or a restore, windows and timers see broadcast tables as of its end](bugs/bug-AU1-windows-of-a-full-stop-get-later-rows.md)
 - [AU1b. In a gap, the timers of an input that has grown get later rows](bugs/bug-AU1b-timers-of-a-grown-input-in-a-gap.md)
 - [AU2. In a gap, a sender whose clock was always a little slow misses changes](bugs/bug-AU2-a-clock-that-was-always-slow-misses-changes.md)
@@ -414,6 +415,7 @@
 - [FK1. A range's other keys wait while a join by foreign key sends a large change](bugs/bug-FK1-other-keys-wait-for-a-large-change.md)
 - [FK2. In a re-keyed stage, the watermark went back after a late event](bugs/bug-FK2-a-late-event-raised-the-watermark.md)
 - [FL1. A backlog of a few seconds can move a quarter of a large job's state](bugs/bug-FL1-a-passing-backlog-moves-the-fleet.md)
+- [FL1b. A plain rescale stopped all results while a partition was quiet](bugs/bug-FL1b-a-move-waits-for-idleness.md)
 - [FL2. When many links to the brokers are slow, workers are fenced in vain](bugs/bug-FL2-slow-links-fence-many-workers.md)
 - [FL20. After a restart of thousands of workers, the controllers depose each other](bugs/bug-FL20-leaders-depose-each-other.md)
 - [FL21. One silent member stops all collection](bugs/bug-FL21-a-silent-member-stops-collection.md)
@@ -649,6 +651,7 @@
 - [OD3. Timers passed the events that a join held](bugs/bug-OD3-timers-pass-held-events.md)
 - [OD5. A later stage's timers fired while the job asked about a growth](bugs/bug-OD5-timers-pass-a-question-about-growth.md)
 - [OD6. Behind an idle partition, a backlog sees later broadcast rows](bugs/bug-OD6-an-idle-table-gives-a-backlog-later-rows.md)
+- [OD6b. After a move or a brief outage, timers behind an idle partition see later broadcast rows](bugs/bug-OD6b-a-brief-outage-behind-an-idle-partition.md)
 - [OD7. Early results gave the closed windows of a backlog later broadcast rows](bugs/bug-OD7-early-results-give-closed-windows-later-rows.md)
 - [OD8. One event that came before its broadcast row gives a whole backlog later rows](bugs/bug-OD8-one-missing-row-gives-all-keys-later-rows.md)
 - [OD8b. Thousands of keys that saw ahead give the rest of a backlog later rows](bugs/bug-OD8b-too-many-keys-ahead.md)
