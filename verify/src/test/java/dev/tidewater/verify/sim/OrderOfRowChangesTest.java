@@ -14,6 +14,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Remedy;
@@ -614,6 +615,18 @@ class OrderOfRowChangesTest {
             });
 
             assertThat(lookUpEachRow()).containsOnly("none");
+        }
+
+        @Test
+        void alsoIfItsTimestampsGoBackWithinTheStop() {
+            startAndGrow();
+            whileAway(cluster.machines(), () -> {
+                LOWER.forEach(key -> write(only(ROWS), key, "replaced", nowMillis()));
+                LOWER.forEach(key -> write(partitionOf(ROWS, key), key, "last", nowMillis() - 1_000));
+            });
+            List<String> rows = lookUpEachRow();
+
+            KnownBug.expectFailure("FJ1", "replaced", () -> assertThat(rows).containsOnly("last"));
         }
 
         @Test
