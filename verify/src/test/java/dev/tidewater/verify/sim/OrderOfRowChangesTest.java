@@ -14,10 +14,12 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.jobs.Spellings;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import java.time.Duration;
@@ -471,6 +473,25 @@ class OrderOfRowChangesTest {
             assertThat(rows).containsOnly("newer");
         }
 
+        /** A restored job has no ticks either, so the idle partition's window begins before the first changes. */
+        @Test
+        void keepsABackdatedChangeThatFollowsAnotherOnceTheTicksAreLost() {
+            startJoining();
+            List<SimPartition> partitions = cluster.kafka().partitions(ROWS);
+            write(partitions.get(1), "filler", "nobody idle", nowMillis());
+            pass(3);
+            LOWER.forEach(
+                    customer -> write(partitions.get(0), "a " + customer, customer + " older", nowMillis() - 300_000));
+            pass(3);
+            whileAway(cluster.machines(), () -> {
+                cluster.kafka().recreate(Cluster.TOPICS.ticks(), 1);
+                LOWER.forEach(customer ->
+                        write(partitions.get(1), "b " + customer, customer + " newer", nowMillis() - 600_000));
+            });
+
+            assertThat(lookUpEachRow()).containsOnly("newer");
+        }
+
         /** Most such pairs lie within one tick. */
         @Test
         void alsoInABacklogIfTheNextFollowsWithinMilliseconds() {
@@ -582,6 +603,30 @@ class OrderOfRowChangesTest {
             });
 
             assertThat(lookUpEachRow()).containsOnly("last");
+        }
+
+        @Test
+        void alsoIfItsTombstoneHasTheTimestampOfTheRow() {
+            startAndGrow();
+            whileAway(cluster.machines(), () -> {
+                long stampMillis = nowMillis();
+                LOWER.forEach(key -> write(only(ROWS), key, "replaced", stampMillis));
+                LOWER.forEach(key -> write(partitionOf(ROWS, key), key, null, stampMillis));
+            });
+
+            assertThat(lookUpEachRow()).containsOnly("none");
+        }
+
+        @Test
+        void alsoIfItsTimestampsGoBackWithinTheStop() {
+            startAndGrow();
+            whileAway(cluster.machines(), () -> {
+                LOWER.forEach(key -> write(only(ROWS), key, "replaced", nowMillis()));
+                LOWER.forEach(key -> write(partitionOf(ROWS, key), key, "last", nowMillis() - 1_000));
+            });
+            List<String> rows = lookUpEachRow();
+
+            KnownBug.expectFailure("FJ1", "replaced", () -> assertThat(rows).containsOnly("last"));
         }
 
         @Test

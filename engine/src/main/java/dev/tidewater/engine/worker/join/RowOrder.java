@@ -166,7 +166,8 @@ final class RowOrder {
         boolean isOfAnotherReading = arePlaced && (difference >>> TOPIC_SHIFT != 0 || (difference & ~REWIND_MASK) == 0);
         // Such a key has moved in a growth, and its earlier partition is read first. Only a writer that learnt late of
         // the growth makes that wrong.
-        boolean keepsItsPlace = change.origin == other.origin && !(arePlaced && stampTellsArrival());
+        boolean keepsItsPlace = change.origin == other.origin
+                && (change.stampMillis == other.stampMillis || !(arePlaced && stampTellsArrival()));
         return (isOfAnotherReading || keepsItsPlace)
                 ? arePlaced && rule.isSurelyBefore(change.arrivedByMillis, other.sentAfterMillis)
                 : precedes(other.stampMillis, other.sentAfterMillis, other.arrivedByMillis);
@@ -193,6 +194,13 @@ final class RowOrder {
         boolean isOneEarly = source.hasWindow() && isEarly != isOtherEarly;
         if (isOneEarly && showsWhichCameFirst(sentAfterMillis, arrivedByMillis)) {
             return change.arrivedByMillis < arrivedByMillis && sentAfterMillis != WatermarkRule.NONE;
+        }
+        // Two such stamps may still be in order, unless the other change was seen to arrive long before this one was
+        // found.
+        if (isEarly
+                && arrivedByMillis <= sentAfterMillis + SourceTime.PROMPT_MILLIS
+                && change.arrivedByMillis > arrivedByMillis + SourceTime.PROMPT_MILLIS) {
+            return false;
         }
         return change.stampMillis == stampMillis ? winsATie : change.stampMillis < stampMillis;
     }
