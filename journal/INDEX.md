@@ -226,6 +226,7 @@
 - [Every run of the check of the promises](runs/promise-checks.md)
 - [The release checks of 0.3](runs/release-checks-of-0.3.md)
 - [Second reading of the tests that changed after 755f0dbef](runs/second-reading-after-755f0dbef.md)
+- [Second reading of twelve eased checks, and of the tests that changed after d566e0a1f](runs/second-reading-after-d566e0a1f.md)
 - [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md)
 - [Second readings of the tests that the fixes of order changed](runs/second-readings-of-the-order-tests.md)
 - [Shards and saved working sets under faults](runs/shards-under-faults.md)

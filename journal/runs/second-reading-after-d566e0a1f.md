@@ -16,9 +16,9 @@ An outside audit of 47b3386f1 named these twelve. [An earlier reading](second-re
 | e819327c8 | A restored job may begin with a working set. | Unchanged. An incremental savepoint keeps those on purpose, so the old check refused a right product. It takes only a file that the job had at the cut, among runs that are all the savepoint's own. | weaker but needed |
 | b17d1eaed | An offline journal took the place of three paused brokers. | `PulsesTest.alsoIfAllBrokersHang` has the paused brokers again, beside the other case. It passes. | undone |
 | 0fe5a3ddb | A controller had 8 s without a leader before it counted as watching. | f63a131ad took that out, and it has 2 s. | undone |
-| fd4bb6577 | If any node's clock may jump, the twins let sound senders' lookups see a gap's end. | Unchanged. The brokers' clocks are trusted, so a node can tell its own error from a sender's, as the fix of KB3 does for joins. The manual states no such case for lookups, and no open bug names it. The strict check drops `WRONG_CLOCKS` from `RowRules.latestForLookup`. The reader did not try it, so it may hide a wrong answer or nothing. | weaker and not needed |
+| fd4bb6577 | If any node's clock may jump, the twins let sound senders' lookups see a gap's end. | Unchanged. The brokers' clocks are trusted, so a node can tell its own error from a sender's, as the fix of KB3 does for joins. The manual states no such case for lookups, and no open bug names it. The strict check drops `WRONG_CLOCKS` from `RowRules.latestForLookup`. A search without the excuse was cut short: the author of KB3's fix reports that 8 of 16 such seeds finished, and passed. Two of CI's seeds were not among them, so it stays for now. | weaker and not needed |
 | bd79222a2 | In a gap, a key of a `join` may go back to an earlier row. | Unchanged. An early stamp must miss no change, and the sound event behind it must get no later row. With both, the key goes back ([TB6](../bugs/bug-TB6-an-early-stamp-spoils-a-backlog.md)). Outside a gap the old assertion stands. | weaker but needed |
-| 66523440f | `LoadPolicyTest` allows 6, 12 and 16 rescales a day on three loads, where it allowed 0, 5 and 4. | Unchanged. The old limits fail today, with 5, 11 and 15. That is the price of [following within a minute](../decisions/autoscaling.md), but nothing shows that it must be paid. For bursts of 10 s, a policy that stood still would meet both the old limit and the new one on shortfalls. Today's keeps 60 workers for a load of 40. No open bug names that, and no answer is wrong. | weaker and not needed |
+| 66523440f | `LoadPolicyTest` allows 6, 12 and 16 rescales a day on three loads, where it allowed 0, 5 and 4. | Unchanged. The old limits fail today, with 5, 11 and 15. That is the price of [following within a minute](../decisions/autoscaling.md), but nothing shows that it must be paid. For bursts of 10 s, a policy that stood still would meet both the old limit and the new one on shortfalls. Today's keeps 60 workers for a load of 40. No answer is wrong. Since this reading, the old limits are back as the expected failure of the open bug [AF1](../bugs/bug-AF1-the-autoscaler-follows-short-bursts.md). | weaker and not needed |
 
 The reader's first form of `alsoIfOrdersOverlap` failed, since it allowed only one order to be applied. An order that is repeated during the replacement gets the same answer again and loses nothing, so that assertion was wrong.
 
@@ -40,6 +40,7 @@ Tests that were only added, or only lost their expected failure, are left out.
 | `BroadcastClocksTest.oneSoundEventEndsTheAllowance…` | It asserted the cause of AU2. Ten minutes now pass before the sound event. | A sound event in a gap that sees rows up to 0.4 s later, within ten minutes of a slow sender's. The job cannot tell who stamped it, and the manual allows those 0.4 s. | weaker but needed |
 | `TicksTest` and `SourceWindowsTest`, with ticks out of reach | They asserted that a range goes on after 12 s, which was the bug OS3. They now assert the wait, its report, and the right rows afterwards. The case of a broker that hangs had no successor until this reading asked. | Nothing that is still wanted. | as strict |
 | `JoinOrderTest.anEventThatAnOutageOfKafkaHeldUp…` | It waits 45 s in place of 30 s before the event that must be a question. Both cases have an election, after which a sound sender may hold records for that long (RD4). | A clock that first goes wrong within 45 s of an election. Its events go by their timestamps and can miss a change, where the join asked after 10 s. Such a record looks exactly like a held one. No case holds a stall without an election to its 10 s. | weaker but needed |
+| `LaterPricesInABacklogTest.norIfItsWorkerDiesAgain…` | This test is new since d566e0a1f. Its second outage went from 4 s to 24 s, when a part of OD6's fix was taken back because it stalled every move. The product had passed the old form, which now meets the open bug OD6b. | Later rows for a long backlog whose new owner restarts briefly. OD6b's expected failure has only one brief outage. To mend it, keep the old form as a second expected failure. | weaker and not needed |
 | The twins' `Batch`, for a late record | Behind a `keyBy` and a function, a late record of `joinAsOf` waits for its own time, and not for the watermark that it met. [The design](../decisions/late-records-take-turns.md#when-not-to-wait) has long said so. Both bounds of its lookup move. | Nothing. | as strict |
 | The twins' `Silences` and watchdog, `TickChecker`, `TimersAfterInputTest`, and the re-aimed bugs of those timers | These are the changes of e726fbf4e, which [the last reading](second-reading-after-755f0dbef.md) accepted. This one agrees. | Ticks from a job with timers in a first stage, which now needs them. | as strict, and `TickChecker` weaker but needed |
 | `TimersBeforeLaterEventsTest` | A false report is an assertion, where it was an exception. The expected failure of SX2a still takes only a missed report. Payments go to their key's partition of the moment. | Nothing. | as strict |
@@ -62,4 +63,4 @@ Tests that were only added, or only lost their expected failure, are left out.
 | The golden formats | One field of `Request.ReachTurn` is retired. It was of level 4, which no release has. No sample lost a line. | Nothing. | as strict |
 | The others, and their helpers | They have new arguments, moved helpers or added cases. No assertion changed. | Nothing. | as strict |
 
-COVERS
+The reading covers main up to 66dfca473, and the work that ends in c46d63452, 15464781d, a91218c56 and ee457008c.
