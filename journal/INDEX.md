@@ -213,6 +213,7 @@
 - [The figures of 0.3.0](runs/figures-of-0.3.0.md)
 - [What the first job from outside ran into](runs/first-outside-job.md)
 - [A first reading of the manual](runs/first-reading-of-the-manual.md)
+- [The runs that came with the fixes after d566e0a1f](runs/fixes-after-d566e0a1f.md)
 - [A fourth reading of the changes since `f82a90be`](runs/fourth-reading-after-f82a90be.md)
 - [Hard moves on separate machines](runs/hard-moves-on-separate-machines.md)
 - [Runs on each version of Kafka](runs/kafka-versions.md)

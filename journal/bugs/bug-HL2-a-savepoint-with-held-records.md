@@ -6,6 +6,8 @@ Before the common turn, a test of 70efaf292 on real processes showed this with n
 
 It can also show in calm if a lookup follows a `join`, and the input of that join's table leads to a lookup as well. The common turn waits for the join's events, so it must leave that input running. No test has this shape.
 
+After a long outage, [the wait behind an idle partition](bug-OD6-an-idle-table-gives-a-backlog-later-rows.md#cost) holds records too, though no input lags. An outside test of f60612478 met that wait after a plain rescale, which [no longer has it](bug-FL1b-a-move-waits-for-idleness.md) (FL2). Its savepoint held 275 records, and new code lost their results. That script now passes, but nobody has tried it after a long outage.
+
 Two more shapes were found in an outside test of 809701207, and are mended. `SavepointAtACommonTurnTest` has both.
 
 - **The flow that looks up is the table of a `join`** (FC2). Each savepoint had 5 to 20 of these records. New code lost 20 results, and the way back wrote 10 twice. The common turn left every table's source running, as a drain needs. A savepoint keeps a join's events in its state, so it now limits that source too, unless a lookup follows the join.

@@ -40,7 +40,7 @@ Tests that were only added, or only lost their expected failure, are left out.
 | `BroadcastClocksTest.oneSoundEventEndsTheAllowance…` | It asserted the cause of AU2. Ten minutes now pass before the sound event. | A sound event in a gap that sees rows up to 0.4 s later, within ten minutes of a slow sender's. The job cannot tell who stamped it, and the manual allows those 0.4 s. | weaker but needed |
 | `TicksTest` and `SourceWindowsTest`, with ticks out of reach | They asserted that a range goes on after 12 s, which was the bug OS3. They now assert the wait, its report, and the right rows afterwards. The case of a broker that hangs had no successor until this reading asked. | Nothing that is still wanted. | as strict |
 | `JoinOrderTest.anEventThatAnOutageOfKafkaHeldUp…` | It waits 45 s in place of 30 s before the event that must be a question. Both cases have an election, after which a sound sender may hold records for that long (RD4). | A clock that first goes wrong within 45 s of an election. Its events go by their timestamps and can miss a change, where the join asked after 10 s. Such a record looks exactly like a held one. No case holds a stall without an election to its 10 s. | weaker but needed |
-| `LaterPricesInABacklogTest.norIfItsWorkerDiesAgain…` | This test is new since d566e0a1f. Its second outage went from 4 s to 24 s, when a part of OD6's fix was taken back because it stalled every move. The product had passed the old form, which now meets the open bug OD6b. | Later rows for a long backlog whose new owner restarts briefly. OD6b's expected failure has only one brief outage. To mend it, keep the old form as a second expected failure. | weaker and not needed |
+| `LaterPricesInABacklogTest.norIfItsWorkerDiesAgain…` | This test is new since d566e0a1f. Its second outage went from 4 s to 24 s, when a part of OD6's fix was taken back because it stalled every move. The product had passed the old form, which was taken to meet the open bug OD6b. | Later rows for a long backlog whose new owner restarts briefly. OD6b's expected failure has only one brief outage. The old form is now back beside the new one, and passes after all. | weaker and not needed, and since undone |
 | The twins' `Batch`, for a late record | Behind a `keyBy` and a function, a late record of `joinAsOf` waits for its own time, and not for the watermark that it met. [The design](../decisions/late-records-take-turns.md#when-not-to-wait) has long said so. Both bounds of its lookup move. | Nothing. | as strict |
 | The twins' `Silences` and watchdog, `TickChecker`, `TimersAfterInputTest`, and the re-aimed bugs of those timers | These are the changes of e726fbf4e, which [the last reading](second-reading-after-755f0dbef.md) accepted. This one agrees. | Ticks from a job with timers in a first stage, which now needs them. | as strict, and `TickChecker` weaker but needed |
 | `TimersBeforeLaterEventsTest` | A false report is an assertion, where it was an exception. The expected failure of SX2a still takes only a missed report. Payments go to their key's partition of the moment. | Nothing. | as strict |

@@ -84,13 +84,22 @@ class LaterPricesInABacklogTest {
 
     @Test
     void norIfItsWorkerDiesAgainBeforeTheTableCountsAsIdle() {
-        assertNone(pricedBehindAnIdleTable((job, sends) -> {
+        assertNone(pricedAfterASecondOutageOf(20));
+    }
+
+    @Test
+    void norIfThatSecondOutageIsBrief() {
+        assertNone(pricedAfterASecondOutageOf(0));
+    }
+
+    private List<Priced> pricedAfterASecondOutageOf(int extraSeconds) {
+        return pricedBehindAnIdleTable((job, sends) -> {
             job.cluster.workers().forEach(Machine::kill);
             sends.run();
             job.cluster.workers().forEach(job.cluster::boot);
             job.pass(10);
-            job.whileTheWorkersAreAway(() -> job.pass(20));
-        }));
+            job.whileTheWorkersAreAway(() -> job.pass(extraSeconds));
+        });
     }
 
     @Test
