@@ -7,7 +7,7 @@ All ran on one machine of 32 cores, at a load of 60 to 100, so none is a measure
 | --- | --- | --- |
 | `verify/rolling-upgrade.sh` under load, a node at a time: up, back, up, and then to level 4 | 47b3386f1 and 75590c94d | every event counted once |
 | The outside tests' scripts for TA2b, TA3b, TB6b to TB8b, and FK3 to FK6 | 75590c94d | right |
-| Outside tests of the fixes to lookups, joins, ticks and the controller | the fixes as they came | FK2 to FK6, FL1b and FJ1 were found, and two backdated changes that a restore put in the wrong order. All but FJ1 are fixed. |
+| Outside tests of the fixes to lookups, joins, ticks and the controller | the fixes as they came | FK2 to FK6, FL1b, FJ1 and FJ3 were found, and two backdated changes that a restore put in the wrong order. All but FJ1 are fixed. |
 
 No outside test has tried the fixes of CN2, CM4, CT7b, UW2, KB5, TB1a, TD2, TD3, PB4b, RD1, CD5, OD10, WD2, OP3, UW4, PB8b, FC3 or SX3. OP6's script was not run.
 

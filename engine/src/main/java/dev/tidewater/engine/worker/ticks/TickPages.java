@@ -67,6 +67,9 @@ public final class TickPages {
     private boolean isAskingExtent;
     private boolean isMissing;
 
+    /** The answer that the topic is missing serves for twice the time that it took, which is enough to get the next. */
+    private long freshUntilNanos;
+
     TickPages(Ports ports, Partition log, String instance) {
         this.instance = instance;
         this.ports = ports;
@@ -99,11 +102,21 @@ public final class TickPages {
         return extent.end() == extent.start() ? firstPage() - 1 : (extent.end() - 1) / TICKS_PER_PAGE;
     }
 
-    /** Finds out where the topic ends now. */
+    /**
+     * Finds out where the topic ends now. Kafka is slow to say that a topic is missing, and a backlog cannot wait for that at each batch. So a
+     * fresh answer of that kind serves while the next one is on its way.
+     */
     void refresh(Runnable then) {
-
-        awaitingExtent.add(then);
-        askExtent();
+        if (isMissing && ports.loop().nanos() - freshUntilNanos < 0) {
+            if (!isAskingExtent) {
+                awaitingExtent.add(() -> {});
+                askExtent();
+            }
+            then.run();
+        } else {
+            awaitingExtent.add(then);
+            askExtent();
+        }
     }
 
     /** Answers at once if it can. What has expired or is damaged is left out. */
@@ -128,14 +141,24 @@ public final class TickPages {
         isAskingExtent = true;
         List<Runnable> covered = awaitingExtent;
         awaitingExtent = new ArrayList<>();
-        this.<Log.Extent>persist(
-                Set.of(Result.Fault.UNAVAILABLE), answer -> ports.log().estimateExtent(log, answer), result -> {
-                    isAskingExtent = false;
-                    isMissing = result instanceof Result.Failed;
-                    onExtent(result instanceof Result.Ok<Log.Extent>(Log.Extent found) ? found : NO_TICKS);
-                    covered.forEach(Runnable::run);
-                    askExtent();
-                });
+        this.<Log.Extent>persist(Set.of(Result.Fault.UNAVAILABLE), this::estimateExtent, result -> {
+            isAskingExtent = false;
+            isMissing = result instanceof Result.Failed;
+            onExtent(result instanceof Result.Ok<Log.Extent>(Log.Extent found) ? found : NO_TICKS);
+            covered.forEach(Runnable::run);
+            askExtent();
+        });
+    }
+
+    private void estimateExtent(Consumer<Result<Log.Extent>> then) {
+        long askedNanos = ports.loop().nanos();
+        ports.log().estimateExtent(log, result -> {
+            long nowNanos = ports.loop().nanos();
+            boolean saysMissing =
+                    result instanceof Result.Failed<Log.Extent> failed && failed.fault() != Result.Fault.UNAVAILABLE;
+            freshUntilNanos = nowNanos + (saysMissing ? 2 * (nowNanos - askedNanos) : 0);
+            then.accept(result);
+        });
     }
 
     private void onExtent(Log.Extent found) {

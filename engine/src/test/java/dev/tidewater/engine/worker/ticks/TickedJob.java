@@ -45,6 +45,7 @@ abstract class TickedJob {
     int leaderEpoch;
     int tickReads;
     Duration confirmTime = Duration.ZERO;
+    Duration failureTime = Duration.ZERO;
 
     final MemoryLog log = new MemoryLog(loop, 1, _ -> false) {
         @Override
@@ -95,7 +96,7 @@ abstract class TickedJob {
     private <T> boolean answers(Partition partition, Consumer<Result<T>> then) {
         Result.Fault fault = failing.get(partition);
         if (fault != null) {
-            loop.schedule(0, () -> then.accept(Result.failed(fault, partition + " fails")));
+            loop.schedule(failureTime, () -> then.accept(Result.failed(fault, partition + " fails")));
         }
         return fault == null && !silent.contains(partition);
     }
