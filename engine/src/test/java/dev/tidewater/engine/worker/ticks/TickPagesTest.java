@@ -36,7 +36,7 @@ class TickPagesTest extends TickedJob {
     void aLaterBacklogHasTheTicksOfTheNewTopicFromItsFirstBatch() {
         failing.clear();
         lead();
-        pass(2_000);
+        pass(60_000);
 
         refresh();
 
