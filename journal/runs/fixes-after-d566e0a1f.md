@@ -18,7 +18,10 @@ No outside test has tried the fixes of CN2, CM4, CT7b, UW2, KB5, TB1a, TD2, TD3,
 | All tests on 76c0b153a | `JoinBacklogTest`, eight cases | The fix of OD1c had broken them. Fixed in the engine. |
 | The same | `ExportedManifestTest` | It lacked a new field. |
 | The same | `ModelsIT` | A remark in `turns.pml` was read as the name of a promise. It has moved. |
-| The planted bugs, in several runs | Two did not compile, and about ten were inert or not caught. | Each was planted again, or got a new test. |
+| The same | `UnfinishedFenceTest` | It expected a worker that comes back to exit. Since the fix of TA3b it becomes a spare, and the test asks for that. |
+| The same | `TimersAwaitEvidenceTest` | [SW1](../bugs/bug-SW1-a-commit-hides-an-earlier-stage.md) is open, and the assertion is its expected failure. |
+| The same | `CostlyFailoverTest` | A link that is 200 ms late got its worker fenced after 1.6 s, because one commit took 1.1 s. At 12 other moments it took 10 to 17 s, and on d566e0a1f 11 to 20 s at all 12. The test now begins 100 ms later. Why that commit was slow is not traced. No second reader has seen these three changes. |
+| The planted bugs, in that run and in several others | Two did not compile, and about fifteen were inert or not caught. | Each was planted again, or got a new test. |
 | The script of OS2 | About 200 of 290 lookups get later rows. None misses a change. | [OS2](../bugs/bug-OS2-a-request-quota-makes-gaps.md) is open. |
 | The script of OS3 | It gives no verdict, since the job now waits for its ticks. | A copy that grants the right to read them later gets 294 of 294. |
 | The script of OS1, for a lookup and for a `join` | The lookup failed until the ticks had their own connections. The `join` missed 140 of 280 rows once RD3's fix was merged. | Both are fixed, and pass. |

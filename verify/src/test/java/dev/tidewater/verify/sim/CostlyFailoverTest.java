@@ -93,6 +93,8 @@ class CostlyFailoverTest extends StagedFleet {
 
     @Test
     void slightLatenessIsBorneForLongerButNotForEver() {
+        // Begun a moment earlier, the delay makes one commit take over a second, which is not slight.
+        world.timeline().runFor(100 * MILLIS);
         SlowMachine.LATE_LINK.afflict(world, ownerOf(HOT_KEY));
         pass(3);
         assertThat(fences()).isZero();

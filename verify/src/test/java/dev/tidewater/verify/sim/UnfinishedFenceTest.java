@@ -55,13 +55,17 @@ class UnfinishedFenceTest extends StagedJob {
     }
 
     @Test
-    void ifTheWorkerReportsToTheNextLeaderItIsReleased() {
+    void ifTheWorkerReportsToTheNextLeaderItBecomesASpare() {
         replaceAWorkerWithoutFencingIt(WANTED);
         mend.run();
 
         restartControllersAndSettle();
+        awaitStatus(
+                "it to be a spare",
+                job -> job.workers().stream()
+                        .anyMatch(it -> it.info().id().equals(silent.workerId()) && it.role() == JobStatus.Role.SPARE));
 
-        assertThat(machines.stream().filter(Machine::retired)).containsExactly(silent);
+        assertThat(machines).noneMatch(Machine::retired);
     }
 
     @Test
