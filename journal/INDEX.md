@@ -401,6 +401,7 @@
 - [E8. An old file with only part of a range is overwritten from a damaged store](bugs/bug-E8-partial-old-file-is-overwritten.md)
 - [E9. Deletions above a saved working set are not merged away within a day](bugs/bug-E9-deletions-above-a-working-set.md)
 - [EA1. Some checks had been eased after they failed](bugs/bug-EA1-checks-eased-after-failures.md)
+- [EF1. A slightly late link can get its worker fenced at once](bugs/bug-EF1-one-slow-commit-fences-a-worker.md)
 - [ER1. Timing can still decide whether an erasure drops a late record](bugs/bug-ER1-erasure-without-a-sound-mark.md)
 - [EV1. With a `noexec` temporary directory, sound input was taken for damage](bugs/bug-EV1-noexec-taken-for-damage.md)
 - [F10. A node did not start if `request.timeout.ms` was above 8 s](bugs/bug-F10-long-request-timeout.md)

@@ -3,7 +3,7 @@
 **Open.** All clocks are right, and the job is healthy. It is what remains of [AU1](bug-AU1-windows-of-a-full-stop-get-later-rows.md).
 
 ## How it showed
-The check of twins found it as soon as it no longer excused timers in a gap: `TWINS` seeds 23, 27 and 75, which all have a growth.
+The check of twins found it as soon as it no longer excused timers in a gap: `TWINS` seeds 23, 27 and 75, which all have a growth. So has seed 22, by a disturbance.
 
 ## Cause
 A range of such an input reads several partitions. `CutOrder` interleaves them by their windows, and a whole gap is one window. So one partition's events run ahead while the other holds the watermark back, and a timer sees no less than its key's events have.

@@ -77,4 +77,3 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - A table's `to(output)` and `changes()` pass changes on in the order of reading, which may not be that of its row. `status` and `skip-record` name a re-keyed stage's blocked record by its place in the topic between the stages.
 - By reading, a dry call that meets a dropped broadcast row lets its record's time count, and an import that re-keys gives all keys the highest floor. Lookups in a gap ask an operator once the table has changed in over a million distinct milliseconds.
 - A `join` tells a stall of Kafka's followers from a distant broker by the times of its answers (`ConfirmedEnds`). Only a script on real processes shows that, and it may fail under load.
-- Behind a link that is 200 ms late, one simulated commit took 1.1 s, which got its worker fenced at once (`CostlyFailoverTest`, without its first 100 ms).

@@ -20,8 +20,9 @@ No outside test has tried the fixes of CN2, CM4, CT7b, UW2, KB5, TB1a, TD2, TD3,
 | The same | `ModelsIT` | A remark in `turns.pml` was read as the name of a promise. It has moved. |
 | The same | `UnfinishedFenceTest` | It expected a worker that comes back to exit. Since the fix of TA3b it becomes a spare, and the test asks for that. |
 | The same | `TimersAwaitEvidenceTest` | [SW1](../bugs/bug-SW1-a-commit-hides-an-earlier-stage.md) is open, and the assertion is its expected failure. |
-| The same | `CostlyFailoverTest` | A link that is 200 ms late got its worker fenced after 1.6 s, because one commit took 1.1 s. At 12 other moments it took 10 to 17 s, and on d566e0a1f 11 to 20 s at all 12. The test now begins 100 ms later. Why that commit was slow is not traced. No second reader has seen these three changes. |
-| The planted bugs, in that run and in several others | Two did not compile, and about fifteen were inert or not caught. | Each was planted again, or got a new test. |
+| The same | `CostlyFailoverTest` | [EF1](../bugs/bug-EF1-one-slow-commit-fences-a-worker.md) is open. The test begins 100 ms later, and its old timing is an expected failure. |
+| All tests on 436a2eab1 | `TWINS`, seed 22 | A session's result got a later row after its input had grown in a gap. That fits [AU1b](../bugs/bug-AU1b-timers-of-a-grown-input-in-a-gap.md), whose excuse knew only a script's growth. |
+| The planted bugs, on 76c0b153a and in several other runs | Two did not compile, and about fifteen were inert or not caught. | Each was planted again, or got a new test. |
 | The script of OS2 | About 200 of 290 lookups get later rows. None misses a change. | [OS2](../bugs/bug-OS2-a-request-quota-makes-gaps.md) is open. |
 | The script of OS3 | It gives no verdict, since the job now waits for its ticks. | A copy that grants the right to read them later gets 294 of 294. |
 | The script of OS1, for a lookup and for a `join` | The lookup failed until the ticks had their own connections. The `join` missed 140 of 280 rows once RD3's fix was merged. | Both are fixed, and pass. |
@@ -36,3 +37,13 @@ No outside test has tried the fixes of CN2, CM4, CT7b, UW2, KB5, TB1a, TD2, TD3,
 | The new `JoinSpellingsTest.norInAJoinOfTwoTables`, with moves | The notes of deleted rows stayed. | The harness moves the range before every timer, and a new owner waits for the next marks. The test leaves moves out. |
 | The new `FirstStateTest`, twice | A topic that grew while empty stayed blocked. | It is in the leads. |
 | An attempt to fix PB2b | It dropped a sound order after a full stop. | Taken back. |
+
+## A second reading of the last changes
+The reader is a model that wrote none of them, and it ran nothing.
+
+| change | verdict |
+| --- | --- |
+| The twins' excuse for AU1b goes by any growth of the input up to the gap's end, and no longer by the script's alone. | Accepted. A gap before a growth is now checked strictly. Later rows in a gap are no longer caught in a twin that a disturbance has grown. That is wider than AU1b needs where lost ticks make the whole run one gap. The reader would also require a row from after the growth, which is not built. Seed 22 was not replayed without its growth. |
+| `UnfinishedFenceTest` | As strict. |
+| `TimersAwaitEvidenceTest` | Weaker but needed while SW1 is open. It now also limits what each look may end with, as the reader asked. |
+| `CostlyFailoverTest` | Weaker and not needed, until its old timing came back as an expected failure. |

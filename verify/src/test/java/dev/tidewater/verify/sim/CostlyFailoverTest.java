@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.problem.WorkerProblem;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -93,7 +94,6 @@ class CostlyFailoverTest extends StagedFleet {
 
     @Test
     void slightLatenessIsBorneForLongerButNotForEver() {
-        // Begun a moment earlier, the delay makes one commit take over a second, which is not slight.
         world.timeline().runFor(100 * MILLIS);
         SlowMachine.LATE_LINK.afflict(world, ownerOf(HOT_KEY));
         pass(3);
@@ -101,6 +101,17 @@ class CostlyFailoverTest extends StagedFleet {
 
         world.timeline().runUntil(() -> fences() > 0, 60_000 * MILLIS);
         assertThat(fences()).isOne();
+    }
+
+    @Test
+    void alsoIfItBeginsAMomentEarlier() {
+        SlowMachine.LATE_LINK.afflict(world, ownerOf(HOT_KEY));
+        pass(3);
+
+        KnownBug.expectFailure(
+                "EF1",
+                "early fences",
+                () -> assertThat(fences()).as("early fences").isZero());
     }
 
     @Test

@@ -276,6 +276,8 @@ class TimersAwaitEvidenceTest extends StagedSilences {
         List<List<Wait>> looks = Stream.generate(this::waits).limit(5).toList();
 
         assertThat(looks).allMatch(look -> look.getFirst() == Wait.TRANSACTION);
+        assertThat(looks)
+                .allMatch(look -> List.of(Wait.EARLIER_STAGE, Wait.COMMIT).contains(look.getLast()));
         assertThat(looks).anyMatch(look -> look.getLast() == Wait.EARLIER_STAGE);
         KnownBug.expectFailure(
                 "SW1",

@@ -109,11 +109,16 @@ final class RowRules {
         }
 
         // In an input that grows, a key's events can run ahead of its timers through a gap, which is the open bug AU1b.
-        boolean goesByStamps = isSound
-                && !(Trait.LOOKUP_BY_A_TIMER.isIn(recipe) && recipe.traffic().growsUses());
         return gaps.around(cause)
-                .map(gap -> goesByStamps ? cause.arrivalMillis() + SOUND_GAP_MILLIS : gap.untilMillis() + WINDOW_MILLIS)
+                .map(gap -> isSound && !(Trait.LOOKUP_BY_A_TIMER.isIn(recipe) && haveUsesGrownBy(gap.untilMillis()))
+                        ? cause.arrivalMillis() + SOUND_GAP_MILLIS
+                        : gap.untilMillis() + WINDOW_MILLIS)
                 .orElse(cause.arrivalMillis() + WINDOW_MILLIS);
+    }
+
+    /** By the script or by a disturbance. */
+    private boolean haveUsesGrownBy(long millis) {
+        return history.growthsOf(Script.USES).keySet().stream().anyMatch(grownMillis -> grownMillis <= millis);
     }
 
     /** Whether a job can tell that a change came before an event, although it does not know their arrivals in this time. */
