@@ -458,6 +458,7 @@
 - [GR3. A join gave outdated rows until it noticed that its table had gained partitions](bugs/bug-GR3-stale-row-of-a-growing-table.md)
 - [GR4. A change of the graph began over a minute late](bugs/bug-GR4-trial-that-waits-for-a-trimmed-span.md)
 - [GR5. After a growth, a range that read its input again could take a key's later record first](bugs/bug-GR5-open-gate-after-a-rewind.md)
+- [GT1. Just after a growth, a range can take a watched time for a gap](bugs/bug-GT1-a-false-gap-just-after-a-growth.md)
 - [GX1. A restore onto more partitions forgot a load's pending tombstones](bugs/bug-GX1-restore-drops-pending-tombstones.md)
 - [GX2. A savepoint forgot a confirmed skip](bugs/bug-GX2-savepoint-forgets-a-skip.md)
 - [GX3. An upgrade was asked about a join whose sides are different stages](bugs/bug-GX3-same-fields-asked-of-different-stages.md)

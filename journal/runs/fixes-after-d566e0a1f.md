@@ -22,6 +22,7 @@ No outside test has tried the fixes of CN2, CM4, CT7b, UW2, KB5, TB1a, TD2, TD3,
 | The same | `TimersAwaitEvidenceTest` | [SW1](../bugs/bug-SW1-a-commit-hides-an-earlier-stage.md) is open, and the assertion is its expected failure. |
 | The same | `CostlyFailoverTest` | [EF1](../bugs/bug-EF1-one-slow-commit-fences-a-worker.md) is open. The test begins 100 ms later, and its old timing is an expected failure. |
 | All tests on 436a2eab1 | `TWINS`, seed 22 | A session's result got a later row after its input had grown in a gap. That fits [AU1b](../bugs/bug-AU1b-timers-of-a-grown-input-in-a-gap.md), whose excuse knew only a script's growth. |
+| The same | `LookupsAfterAGrowthTest`, one of four phases | A slow sender's event missed a change. [GT1](../bugs/bug-GT1-a-false-gap-just-after-a-growth.md) is open, and that phase is its expected failure. |
 | The planted bugs, on 76c0b153a and in several other runs | Two did not compile, and about fifteen were inert or not caught. | Each was planted again, or got a new test. |
 | The script of OS2 | About 200 of 290 lookups get later rows. None misses a change. | [OS2](../bugs/bug-OS2-a-request-quota-makes-gaps.md) is open. |
 | The script of OS3 | It gives no verdict, since the job now waits for its ticks. | A copy that grants the right to read them later gets 294 of 294. |
