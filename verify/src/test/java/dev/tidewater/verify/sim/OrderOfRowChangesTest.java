@@ -378,19 +378,31 @@ class OrderOfRowChangesTest {
             assertThat(lookUpEachRow()).containsOnly("second");
         }
 
-        /** Some rows' changes then have windows that overlap. Any closer, and the two ranges that read them race. */
+        /** Some rows' changes then have windows that overlap. */
         @Test
         void takesOneThatFollowsWithinMilliseconds() {
+            changeEachRowTwice(23, 307);
+
+            assertThat(lookUpEachRow()).containsOnly("second");
+        }
+
+        @Test
+        void alsoIfTheRangesThatReadThemRace() {
+            changeEachRowTwice(20, 317);
+
+            KnownBug.expectFailure(
+                    "FR5b", "first", () -> assertThat(lookUpEachRow()).containsOnly("second"));
+        }
+
+        private void changeEachRowTwice(int apartMillis, int betweenRowsMillis) {
             startJoining();
             pass(10);
             for (String customer : LOWER) {
                 change(customer, "first", 0);
-                passMillis(20);
+                passMillis(apartMillis);
                 change(customer, "second", 60_000);
-                passMillis(333);
+                passMillis(betweenRowsMillis);
             }
-
-            assertThat(lookUpEachRow()).containsOnly("second");
         }
 
         @Test

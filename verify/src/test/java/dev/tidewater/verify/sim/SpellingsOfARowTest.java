@@ -98,6 +98,17 @@ class SpellingsOfARowTest extends StagedCounts {
     }
 
     @Test
+    void aChangeReplacesOneThatWasStampedAhead() {
+        startOneWorker();
+        write(INPUT, LOWER, "1");
+        writeStampedEarly(ROWS, LOWER, "1", -30_000);
+        writeStampedEarly(ROWS, UPPER, "2", 0);
+        write(INPUT, LOWER, "2");
+
+        assertEachKeyGives(10L, 22L);
+    }
+
+    @Test
     void eachEventOfABacklogSeesTheRowOfItsTime() {
         startOneWorker();
         write(INPUT, LOWER, "1");
