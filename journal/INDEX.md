@@ -429,6 +429,7 @@
 - [FL5. A whole restart made its plan while most workers were still waiting to join](bugs/bug-FL5-restart-planned-too-soon.md)
 - [FR1. A table that is written round robin still loaded stale rows](bugs/bug-FR1-a-round-robin-table-loads-stale-rows.md)
 - [FR2. The note of a row's last change could make a later change lose](bugs/bug-FR2-a-note-outlives-its-reading.md)
+- [FR5b. A backdated change that follows within 20 ms can lose](bugs/bug-FR5b-two-ranges-race-with-a-rows-changes.md)
 - [FT2. Imported held records came after their keys' later events](bugs/bug-FT2-imported-held-records-come-late.md)
 - [FY2. A hand-written stage waits at a key's unread field even if it uses neither the key nor state](bugs/bug-FY2-a-stateless-function-waits-at-a-key.md)
 - [FY5. If the workers are upgraded before the controllers, a later change of a JSON key's bytes is not refused](bugs/bug-FY5-no-prints-if-workers-are-upgraded-first.md)

@@ -23,6 +23,7 @@ No outside test has tried the fixes of CN2, CM4, CT7b, UW2, KB5, TB1a, TD2, TD3,
 | The same | `CostlyFailoverTest` | [EF1](../bugs/bug-EF1-one-slow-commit-fences-a-worker.md) is open. The test begins 100 ms later, and its old timing is an expected failure. |
 | All tests on 436a2eab1 | `TWINS`, seed 22 | A session's result got a later row after its input had grown in a gap. That fits [AU1b](../bugs/bug-AU1b-timers-of-a-grown-input-in-a-gap.md), whose excuse knew only a script's growth. |
 | The same | `LookupsAfterAGrowthTest`, one of four phases | A slow sender's event missed a change. [GT1](../bugs/bug-GT1-a-false-gap-just-after-a-growth.md) is open, and that phase is its expected failure. |
+| The same | Five planted bugs | Three met seed 22. The fix for two backdated changes hid one, which has a new test. The fifth's test no longer met its race, and has another timing. |
 | The planted bugs, on 76c0b153a and in several other runs | Two did not compile, and about fifteen were inert or not caught. | Each was planted again, or got a new test. |
 | The script of OS2 | About 200 of 290 lookups get later rows. None misses a change. | [OS2](../bugs/bug-OS2-a-request-quota-makes-gaps.md) is open. |
 | The script of OS3 | It gives no verdict, since the job now waits for its ticks. | A copy that grants the right to read them later gets 294 of 294. |
@@ -30,7 +31,7 @@ No outside test has tried the fixes of CN2, CM4, CT7b, UW2, KB5, TB1a, TD2, TD3,
 | The script of SX4, with a restart and a long history | Events waited 46.5 s. No result was wrong. | [UW4b](../bugs/bug-UW4b-a-start-reads-a-tables-whole-history.md) is open. |
 | The script of WD2, at 960 partitions | It fell 26 s behind, on shared cores. | It passed after a speed-up, on quieter ones. |
 | The script of CN2, twice | It looks for a line of the log that had been reworded. | It passes with that line. |
-| FR5's script | 3 of 400 rows are stale, as before. | Two ranges race within 20 ms. |
+| FR5's script | 3 of 400 rows are stale, as before. | [FR5b](../bugs/bug-FR5b-two-ranges-race-with-a-rows-changes.md) is open. |
 | A quiet partition in a rescale, with OD6's first fix and with the first cure of that | All results stopped for 42 to 54 s. A savepoint in that time held records, and new code lost them. | [FL1b](../bugs/bug-FL1b-a-move-waits-for-idleness.md) is fixed. |
 | `TWINS`, seeds 23, 27 and 75, with the strict check of timers | Later rows after a growth | [AU1b](../bugs/bug-AU1b-timers-of-a-grown-input-in-a-gap.md) is open. |
 | `TWINS` with a busy table, seed 14 | It fails as it did on d566e0a1f. | It is in [the leads](../bugs/leads.md). |
