@@ -11,6 +11,9 @@ public sealed interface Cue {
     /** The meters' clock is set forward, so that a quarter hour begins at this moment. */
     record QuarterHour(long micros) implements Cue {}
 
+    /** The meters' clock runs so many times as fast as real time, until {@link Calm}. */
+    record FastClock(long startMicros, int speed) implements Cue {}
+
     /** From this moment, live traffic is open loop at this rate. */
     record Live(long startMicros, double eventsPerSecond) implements Cue {}
 

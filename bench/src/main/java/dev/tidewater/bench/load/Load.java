@@ -279,6 +279,7 @@ public final class Load implements Workload {
                 firstLiveMicros = micros;
             }
             case Cue.QuarterHour(long micros) -> clock.beginQuarterHourAt(micros);
+            case Cue.FastClock(long startMicros, int speed) -> clock.runAt(speed, startMicros);
             case Cue.Live(long startMicros, double rate) ->
                 replaceLive(startMicros, lane -> Feed.Pace.scheduled(startMicros, at -> rate * lane.draw.share(at)));
             case Cue.Backlog(long events) ->
@@ -291,6 +292,7 @@ public final class Load implements Workload {
             case Cue.Calm _ -> {
                 stopSurges();
                 redraw(spec.traffic());
+                clock.runAt(1, WallClock.micros());
             }
             case Cue.Spread(int count, long startMicros, long apartMicros) -> {
                 for (int i = 0; i < lanes.size(); i++) {

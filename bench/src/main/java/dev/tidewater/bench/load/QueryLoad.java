@@ -155,6 +155,7 @@ public final class QueryLoad implements Workload {
             }
             case Cue.Ready _ -> {}
             case Cue.QuarterHour _,
+                    Cue.FastClock _,
                     Cue.Backlog _,
                     Cue.Sweep _,
                     Cue.Surges _,

@@ -42,7 +42,8 @@ class Moves extends Scenario {
         BURSTS,
         PROFILES,
         ORDERS,
-        BILLS
+        BILLS,
+        QUARTERS
     }
 
     enum Step {
@@ -59,7 +60,7 @@ class Moves extends Scenario {
             names = "--cases",
             split = ",",
             paramLabel = "CASE",
-            defaultValue = "public,hot,herd,bursts,profiles,orders,bills",
+            defaultValue = "public,hot,herd,bursts,profiles,orders,bills,quarters",
             description = "The kinds of traffic, in order.")
     List<Case> cases;
 
@@ -109,6 +110,13 @@ class Moves extends Scenario {
             description = "Case bills: bills for each 1,000 live events.")
     double bills;
 
+    @Option(
+            names = "--clock-speed",
+            defaultValue = "300",
+            paramLabel = "N",
+            description = "Case quarters: the meters' clock runs so many times as fast as real time.")
+    int clockSpeed;
+
     // Saves machine time without losing the last checks. Off by default, since a run that nobody watches should take
     // all its steps. Turn it on for a large fleet. See journal/runs/the-fleet-on-separate-machines.md.
     @Option(
@@ -156,8 +164,8 @@ class Moves extends Scenario {
         super.validate();
         Options.require(rounds > 0 && orders > 0, "--rounds and --orders must be positive");
         Options.require(
-                herd > 0 && bursts > 0 && profiles > 0 && bills > 0,
-                "--herd, --bursts, --profiles and --bills must be positive");
+                herd > 0 && bursts > 0 && profiles > 0 && bills > 0 && clockSpeed > 0,
+                "--herd, --bursts, --profiles, --bills and --clock-speed must be positive");
         Options.require(untilFile != null || !steps.contains(Step.HOLD), "the step hold needs --until-file");
         Options.require(
                 options.url == null || !steps.contains(Step.DRAIN),
@@ -301,6 +309,7 @@ class Moves extends Scenario {
             case BURSTS -> run.load().give(new Cue.Surges(Surge.LATE_READINGS, start, bursts * thousands));
             case PROFILES -> run.load().give(new Cue.Surges(Surge.PROFILES, start, profiles * thousands));
             case BILLS -> run.load().give(new Cue.Surges(Surge.BILL, start, bills * thousands));
+            case QUARTERS -> run.load().give(new Cue.FastClock(start, clockSpeed));
         }
         if (traffic != Case.PUBLIC && traffic != Case.ORDERS && traffic != Case.HERD) {
             run.watch("lead-in", Kind.WARM_UP, LEAD_IN);
