@@ -139,6 +139,10 @@ public final class Expiry {
         return rules.isEmpty() ? function : new AroundEvents<>(this, function);
     }
 
+    long latenessMillis() {
+        return latenessMillis;
+    }
+
     Map<String, StoredExpiry> stored() {
         Map<String, StoredExpiry> stored = new HashMap<>();
         rules.forEach((name, rule) -> stored.put(name, rule.asStored(latenessMillis)));

@@ -46,6 +46,13 @@ public record StoredExpiry(StateSpec declared, Timer.Domain domain, long readabl
                 : Map.of();
     }
 
+    /** For how long after their end a stage keeps the cells that expire in event time. */
+    public static long latenessMillisOf(Stage<?, ?> stage) {
+        return stage.function() instanceof Expiry.AroundEvents<?, ?> around
+                ? around.expiry().latenessMillis()
+                : 0;
+    }
+
     /** Whether the cells of this name are its values, entries or elements. */
     public boolean isStoredAs(String name) {
         return name.equals(declared.name() + (declared instanceof ListSpec<?> ? Expiry.QUEUE : Expiry.STAMPED));

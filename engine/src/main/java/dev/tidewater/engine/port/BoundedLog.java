@@ -17,10 +17,11 @@ public final class BoundedLog extends ForwardingLog {
     /**
      * @param offsets the first of each partition that is not to be seen
      * @param compactionLagMillis only for a topic whose reader relies on compaction. See {@link HiddenReplacements}
+     * @param leaderEpochs of each partition, if they are known. See {@link LostEnd}
      */
-    public record End(List<Long> offsets, Optional<Long> compactionLagMillis) {}
+    public record End(List<Long> offsets, Optional<Long> compactionLagMillis, List<Integer> leaderEpochs) {}
 
-    private static final End NONE = new End(List.of(), Optional.empty());
+    private static final End NONE = new End(List.of(), Optional.empty(), List.of());
 
     private final Log unbounded;
     private final Loop loop;
@@ -74,7 +75,9 @@ public final class BoundedLog extends ForwardingLog {
         } else if (offset >= end) {
             loop.schedule(EMPTY_READ, () -> then.accept(Result.ok(Records.none(offset, end))));
         } else {
-            read.accept(result -> then.accept(result.map(records -> records.endingAt(end))));
+            LostEnd lostEnd = new LostEnd(unbounded, partition, end, leaderEpochOf(partition));
+            read.accept(whole -> lostEnd.stopAtLoss(
+                    offset, whole, result -> then.accept(result.map(records -> records.endingAt(end)))));
         }
     }
 
@@ -156,6 +159,11 @@ public final class BoundedLog extends ForwardingLog {
     private long endOf(Partition partition) {
         List<Long> offsets = ends.getOrDefault(partition.topic(), NONE).offsets();
         return partition.index() < offsets.size() ? offsets.get(partition.index()) : Long.MAX_VALUE;
+    }
+
+    private int leaderEpochOf(Partition partition) {
+        List<Integer> epochs = ends.getOrDefault(partition.topic(), NONE).leaderEpochs();
+        return partition.index() < epochs.size() ? epochs.get(partition.index()) : Integer.MAX_VALUE;
     }
 
     private int partitionsOf(String topic) {

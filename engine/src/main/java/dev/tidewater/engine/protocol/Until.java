@@ -29,11 +29,13 @@ public record Until(
     /**
      * @param offsets for each partition that the topic had then, the first that the job does not read
      * @param compactionLagMillis of a table's topic then, or 0 if it already had records behind those offsets
+     * @param leaderEpochs for each partition, the latest that a record before its offset can have
      */
     public record TopicEnd(
             @Field(1) String topic,
             @Field(2) List<Long> offsets,
-            @Field(1380) Optional<Long> compactionLagMillis) {}
+            @Field(1380) Optional<Long> compactionLagMillis,
+            @Field(value = 1501, optional = true) List<Integer> leaderEpochs) {}
 
     /**
      * Whether a stage only loads the rows of a table, which no time limits. An early event may need a row that was written late, and compaction
@@ -78,7 +80,8 @@ public record Until(
     public Map<String, BoundedLog.End> endsByTopic() {
         return ends.stream()
                 .collect(Collectors.toMap(
-                        TopicEnd::topic, end -> new BoundedLog.End(end.offsets(), end.compactionLagMillis())));
+                        TopicEnd::topic,
+                        end -> new BoundedLog.End(end.offsets(), end.compactionLagMillis(), end.leaderEpochs())));
     }
 
     public List<Long> endsOf(String topic) {

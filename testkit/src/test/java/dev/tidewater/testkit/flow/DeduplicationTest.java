@@ -16,9 +16,7 @@ import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Windows;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.testkit.Disruption;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,7 +144,7 @@ class DeduplicationTest {
     }
 
     @Test
-    void anUpgradeThatAllowsMoreLatenessLetsNoRepeatThrough() {
+    void anUpgradeThatAllowsMoreLatenessIsRefused() {
         AtomicLong latenessMillis = new AtomicLong(10);
         Rig rig = new Rig(
                 Disruption.CRASH,
@@ -156,10 +154,10 @@ class DeduplicationTest {
         rig.send("left", "k", "a1", 100).watermark(1_000);
 
         latenessMillis.set(5_000);
-        rig.send("left", "other", "has the job upgraded", 1_100).send("left", "k", "a2", 100);
 
-        List<String> results = rig.results();
-        KnownBug.expectFailure("TD7", "k a2", () -> assertThat(results).doesNotContain("k a2"));
+        assertThatThrownBy(() -> rig.send("left", "other", "has the job upgraded", 1_100))
+                .hasMessageContaining("allows events to be 5000 ms late")
+                .hasMessageContaining("kept for only 10 ms");
     }
 
     @Test

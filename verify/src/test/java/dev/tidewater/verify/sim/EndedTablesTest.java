@@ -9,7 +9,6 @@ import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.starts.EndOrder;
 import dev.tidewater.engine.controller.starts.InputStarts;
@@ -44,6 +43,7 @@ class EndedTablesTest {
     private static final String QUIET = "quiet";
     private static final String ENDED = "hasEnded=true";
     private static final String BLOCKED = "where --until ends that topic";
+    private static final String LOST = "Kafka has lost offsets 1 to 1";
     private static final long HOUR_MILLIS = 3_600_000;
     private static final Output<String, String> ROWS = Output.upserts("rows", Codecs.STRING, Codecs.STRING);
 
@@ -218,19 +218,44 @@ class EndedTablesTest {
 
     @Test
     void aJobWhoseInputIsCutShortOfItsEndReadsNoLaterRecord() {
+        createAndLoseARecord();
+        send(USES, "bob", "too late");
+
+        assertThat(run()).contains(LOST).doesNotContain(ENDED);
+        assertThat(rows).containsExactly("kept");
+    }
+
+    @Test
+    void itAlsoSaysSoIfNothingMoreIsSent() {
+        createAndLoseARecord();
+
+        assertThat(run()).contains(LOST).doesNotContain(ENDED);
+    }
+
+    @Test
+    void anElectionThatLosesNothingLetsItEnd() {
+        createForTwoRecords();
+        assertThat(cluster.kafka().partitions(USES).getFirst().electUncleanly(0, (_, _) -> {}))
+                .isZero();
+        send(USES, "bob", "too late");
+
+        assertThat(run()).contains(ENDED);
+        assertThat(rows).containsExactly("kept", "second");
+    }
+
+    private void createAndLoseARecord() {
+        createForTwoRecords();
+        assertThat(cluster.kafka().partitions(USES).getFirst().electUncleanly(1, (_, _) -> {}))
+                .isOne();
+    }
+
+    private void createForTwoRecords() {
         job = Job.reading(USES, Codecs.STRING, Codecs.STRING)
                 .writing(ROWS)
                 .process((key, use, context) -> context.emit(ROWS, key, use));
         send(USES, "bob", "kept");
-        send(USES, "bob", "lost");
+        send(USES, "bob", "second");
         create(Map.of());
-        assertThat(cluster.kafka().partitions(USES).getFirst().electUncleanly(1, (_, _) -> {}))
-                .isOne();
-        send(USES, "bob", "too late");
-
-        run();
-
-        KnownBug.expectFailure("TD8", "too late", () -> assertThat(rows).doesNotContain("too late"));
     }
 
     private static Stage.Builder<String, String> timed(String topic, Optional<Duration> idleAfter) {
@@ -259,7 +284,7 @@ class EndedTablesTest {
     private String run() {
         cluster.ensureWorkers(1);
         cluster.workers().forEach(cluster::boot);
-        awaitStatus(() -> client.command(new Command.Rescale(1), _ -> {}), ENDED, BLOCKED, "compaction has");
+        awaitStatus(() -> client.command(new Command.Rescale(1), _ -> {}), ENDED, BLOCKED, LOST, "compaction has");
         return status;
     }
 

@@ -5,19 +5,22 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Until;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Turns an {@link EndOrder} into offsets. It changes nothing. */
 public record EndSurvey(Ports ports, Job job, InputSurvey survey, EndOrder order, Consumer<String> onRefused) {
+    /** @param areLatest whether the offsets are the topic's own ends */
+    private record Ends(List<Long> offsets, boolean areLatest, List<Integer> leaderEpochs) {}
+
     public void find(Consumer<Until> then) {
         // A table comes last, so that it has every change that came before an event which the job will read.
         List<String> topics = EndOrder.sourcesOf(job)
@@ -37,8 +40,12 @@ public record EndSurvey(Ports ports, Job job, InputSurvey survey, EndOrder order
         String topic = topics.get(found.size());
         findCompactionLag(
                 topic,
-                lagMillis -> findIn(topic, (offsets, areLatest) -> {
-                    found.add(new Until.TopicEnd(topic, offsets, lagMillis.map(millis -> areLatest ? millis : 0)));
+                lagMillis -> findIn(topic, ends -> {
+                    found.add(new Until.TopicEnd(
+                            topic,
+                            ends.offsets(),
+                            lagMillis.map(millis -> ends.areLatest() ? millis : 0),
+                            ends.leaderEpochs()));
                     findEach(topics, found, then);
                 }));
     }
@@ -63,8 +70,7 @@ public record EndSurvey(Ports ports, Job job, InputSurvey survey, EndOrder order
                 lags -> then.accept(Optional.of(lags.getFirst())));
     }
 
-    /** @param then also hears whether the offsets are the topic's own ends */
-    private void findIn(String topic, BiConsumer<List<Long>, Boolean> then) {
+    private void findIn(String topic, Consumer<Ends> then) {
         Log log = ports.log();
         survey.<Log.TopicInfo>askEach(1, (_, answer) -> log.describeTopic(topic, answer), infos -> {
             List<Partition> partitions = IntStream.range(0, infos.getFirst().partitions())
@@ -79,18 +85,40 @@ public record EndSurvey(Ports ports, Job job, InputSurvey survey, EndOrder order
     }
 
     /** The job will never hear of a further partition, so none may have had a record before these ends. */
-    private void unlessGrown(
-            List<Partition> partitions, List<Log.Extent> extents, BiConsumer<List<Long>, Boolean> then) {
+    private void unlessGrown(List<Partition> partitions, List<Log.Extent> extents, Consumer<Ends> then) {
         String topic = partitions.getFirst().topic();
         Partition next = new Partition(topic, partitions.size());
         survey.<Boolean>askEach(1, (_, answer) -> ports.log().isAnnounced(next, answer), hasGrown -> {
             if (hasGrown.getFirst()) {
                 findIn(topic, then);
             } else {
-                List<Long> latest = extents.stream().map(Log.Extent::end).toList();
-                lower(latest, limitsOf(topic), partitions, extents, ends -> then.accept(ends, ends.equals(latest)));
+                unlessCutBack(partitions, extents, then);
             }
         });
+    }
+
+    /** The epochs must be those of logs that still have all before these ends. */
+    private void unlessCutBack(List<Partition> partitions, List<Log.Extent> extents, Consumer<Ends> then) {
+        String topic = partitions.getFirst().topic();
+        List<Long> latest = extents.stream().map(Log.Extent::end).toList();
+        survey.<Position>askEach(
+                partitions.size(),
+                (index, answer) -> ports.log().confirmPosition(partitions.get(index), answer),
+                positions -> {
+                    if (IntStream.range(0, latest.size())
+                            .anyMatch(i -> positions.get(i).offset() < latest.get(i))) {
+                        findIn(topic, then);
+                        return;
+                    }
+                    List<Integer> epochs =
+                            positions.stream().map(Position::leaderEpoch).toList();
+                    lower(
+                            latest,
+                            limitsOf(topic),
+                            partitions,
+                            extents,
+                            ends -> then.accept(new Ends(ends, ends.equals(latest), epochs)));
+                });
     }
 
     /** {@code latest} is no limit: unlike a start, an end lies behind an open transaction, and the job waits for that. */

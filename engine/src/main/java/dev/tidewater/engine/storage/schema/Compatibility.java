@@ -227,6 +227,12 @@ public final class Compatibility {
                     "has %s expire in %s, but it is stored with ends in %s; put its time to live back, or use a new name"
                             .formatted(state, read.clock(), written.clock()));
         }
+        long keptMillis = written.keptMillis().orElse(Long.MAX_VALUE);
+        if (read.keptMillis().orElse(0L) > keptMillis) {
+            return Optional.of(
+                    "allows events to be %d ms late, but what has expired in %s was kept for only %d ms, so late events would miss it; put the lateness back, or use a new name"
+                            .formatted(read.keptMillis().orElseThrow(), state, keptMillis));
+        }
         // A key in another format would be another key, so here it is not enough to be able to read the old.
         if (!JobSchema.areAlike(read.keyFormat(), written.keyFormat())) {
             return Optional.of("gives %s keys of format '%s', but the stored ones are '%s'%s"

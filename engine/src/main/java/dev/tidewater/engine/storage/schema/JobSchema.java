@@ -117,6 +117,7 @@ public record JobSchema(
      * @param keyFormat that of a map's keys
      * @param keyFields those of a map's keys, if their codec describes them
      * @param clock by which it expires, if it does. Earlier builds did not say
+     * @param keptMillis how long its cells outlast their end in event time, for late events. Earlier builds did not say
      */
     public record StateSchema(
             @Field(1) String name,
@@ -124,9 +125,10 @@ public record JobSchema(
             @Field(3) String keyFormat,
             @Field(4) Formats values,
             @Field(value = 5, optional = true) String keyFields,
-            @Field(value = 158, optional = true) String clock) {
+            @Field(value = 158, optional = true) String clock,
+            @Field(1500) Optional<Long> keptMillis) {
         StateSchema(String name, Kind kind, String keyFormat, Formats values, String keyFields) {
-            this(name, kind, keyFormat, values, keyFields, "");
+            this(name, kind, keyFormat, values, keyFields, "", Optional.empty());
         }
 
         /** What a range notes. A long note is known by its hash, which must be the same in every release. */
@@ -135,12 +137,20 @@ public record JobSchema(
                     .map(part -> new Part(part.written(), part.older(), part.fields(), Optional.empty()))
                     .toList();
             return new StateSchema(
-                    name, kind, keyFormat, new Formats(values.written(), values.older(), parts), keyFields, clock);
+                    name,
+                    kind,
+                    keyFormat,
+                    new Formats(values.written(), values.older(), parts),
+                    keyFields,
+                    clock,
+                    keptMillis);
         }
 
-        StateSchema expiringIn(Timer.Domain domain) {
-            String words = domain == Timer.Domain.EVENT_TIME ? "event time" : "processing time";
-            return new StateSchema(name, kind, keyFormat, values, keyFields, words);
+        StateSchema expiringIn(Timer.Domain domain, long latenessMillis) {
+            return domain == Timer.Domain.EVENT_TIME
+                    ? new StateSchema(
+                            name, kind, keyFormat, values, keyFields, "event time", Optional.of(latenessMillis))
+                    : new StateSchema(name, kind, keyFormat, values, keyFields, "processing time", Optional.empty());
         }
     }
 
@@ -520,7 +530,7 @@ public record JobSchema(
         return StoredExpiry.of(stage).values().stream()
                 .filter(expiry -> expiry.isStoredAs(spec.name()))
                 .findFirst()
-                .map(expiry -> state.expiringIn(expiry.domain()))
+                .map(expiry -> state.expiringIn(expiry.domain(), StoredExpiry.latenessMillisOf(stage)))
                 .orElse(state);
     }
 

@@ -122,6 +122,26 @@ class CompatibilityTest {
         }
     }
 
+    @Test
+    void theLatenessBeforeATimeToLiveInEventTimeMayOnlyShrink() {
+        Ttl byEvents = Ttl.inEventTime(Duration.ofDays(1));
+        Ttl byTheClock = Ttl.inProcessingTime(Duration.ofDays(1));
+
+        assertThat(obstacle(lateBy(600, byEvents), lateBy(0, byEvents))).contains("kept for only 0 ms");
+        assertThat(obstacle(lateBy(600, byEvents), lateBy(10, byEvents))).contains("kept for only 10000 ms");
+        assertThat(obstacle(lateBy(10, byEvents), lateBy(10, byEvents))).isEmpty();
+        assertThat(obstacle(lateBy(10, byEvents), lateBy(600, byEvents))).isEmpty();
+        assertThat(obstacle(lateBy(600, byTheClock), lateBy(10, byTheClock))).isEmpty();
+    }
+
+    private static JobSchema lateBy(int seconds, Ttl ttl) {
+        return schemaOf(Job.reading("in", Codecs.STRING, Codecs.BYTES)
+                .eventTime(EventTime.<byte[]>ofRecords(Duration.ZERO)
+                        .allowingLateness(Duration.ofSeconds(seconds))
+                        .lateTo("late"))
+                .expiring(new ValueSpec<>("n", V1), ttl));
+    }
+
     private static Stage.Builder<String, byte[]> timed() {
         return stage().eventTime(EventTime.<byte[]>of(_ -> 0, Duration.ZERO).lateTo("late"));
     }

@@ -474,7 +474,7 @@ class FieldChangesTest {
                         stage.wiring(),
                         stage.keyFormat(),
                         stage.records(),
-                        List.of(stage.states().getFirst().expiringIn(Timer.Domain.PROCESSING_TIME)),
+                        List.of(stage.states().getFirst().expiringIn(Timer.Domain.PROCESSING_TIME, 0)),
                         "",
                         "")),
                 List.of(),
