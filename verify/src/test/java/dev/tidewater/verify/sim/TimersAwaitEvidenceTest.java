@@ -13,7 +13,6 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.ProcessFunction;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -275,14 +274,11 @@ class TimersAwaitEvidenceTest extends StagedSilences {
 
         List<List<Wait>> looks = Stream.generate(this::waits).limit(5).toList();
 
-        assertThat(looks).allMatch(look -> look.getFirst() == Wait.TRANSACTION);
+        // The range in the middle has no timer, and may be seen as it commits the marks that it has read.
         assertThat(looks)
-                .allMatch(look -> List.of(Wait.EARLIER_STAGE, Wait.COMMIT).contains(look.getLast()));
-        assertThat(looks).anyMatch(look -> look.getLast() == Wait.EARLIER_STAGE);
-        KnownBug.expectFailure(
-                "SW1",
-                "COMMIT",
-                () -> assertThat(looks).allMatch(List.of(Wait.TRANSACTION, Wait.EARLIER_STAGE)::equals));
+                .isSubsetOf(List.of(
+                        List.of(Wait.TRANSACTION, Wait.EARLIER_STAGE),
+                        List.of(Wait.TRANSACTION, Wait.COMMIT, Wait.EARLIER_STAGE)));
     }
 
     /** The range's position is then beyond the end of its partition, which has records that it has not read. */

@@ -157,9 +157,14 @@ public final class InputTime {
         if (!hasOverdueTimer || clock == null || timers == null) {
             return Optional.empty();
         }
-        long dueMillis = timers.earliestAfterInput();
-        boolean isUnusual = dueMillis < taskContext.stages().clock().nowMillis() - USUAL_WAIT_MILLIS;
-        return Optional.of(clock.waitBefore(dueMillis)).filter(wait -> isUnusual || wait == Wait.EARLIER_STAGE);
+        boolean isUnusual = overdueMillis() > USUAL_WAIT_MILLIS;
+        return Optional.of(clock.waitBefore(timers.earliestAfterInput()))
+                .filter(wait -> isUnusual || wait == Wait.EARLIER_STAGE);
+    }
+
+    /** For how long the first timer that waits for its input has been due. It is not positive if none is. */
+    long overdueMillis() {
+        return timers == null ? 0 : taskContext.stages().clock().nowMillis() - Math.max(0, timers.earliestAfterInput());
     }
 
     Optional<Problem> problem() {

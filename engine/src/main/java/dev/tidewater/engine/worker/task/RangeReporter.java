@@ -135,6 +135,14 @@ public final class RangeReporter {
                 .waitsFor()
                 .or(() -> checkpoints.isAllCounted()
                         ? input.waitsFor().or(inputTime::waitsFor)
-                        : Optional.of(Wait.COMMIT));
+                        : Optional.of(longerOfCommitAndTimers()));
+    }
+
+    /** The marks that earlier stages keep sending always leave something to commit. */
+    private Wait longerOfCommitAndTimers() {
+        return inputTime
+                .waitsFor()
+                .filter(_ -> inputTime.overdueMillis() > TimeUnit.NANOSECONDS.toMillis(oldestEventNanos(loop.nanos())))
+                .orElse(Wait.COMMIT);
     }
 }
