@@ -1,11 +1,13 @@
 # CD6. A new broadcast table has no ticks until the controllers have the new code
 
-**Open.** An outside review of 47b3386f1 suspected it, and the simulator shows it. A rolling upgrade adds a broadcast table, and has reached the workers but not the controllers. Every backlog is then a gap, and nothing reports that. A record whose sender's clock was 5 s behind got the row from before a change that it had followed by 2 s.
+**Fixed.** An outside review of 47b3386f1 suspected it, and the simulator showed it. A rolling upgrade adds a broadcast table, and has reached the workers but not the controllers. Every backlog was then a gap, and nothing reported that. A record whose sender's clock was 5 s behind got the row from before a change that it had followed by 2 s.
 
-`upgrade` restarts the controllers last, so it lasts for the rollout, or for good if somebody forgets them. Restart them as soon as the workers are done.
+`upgrade` restarts the controllers last, so it lasted for the rollout, or for good if somebody forgot them.
 
-**Cause.** `Ticker` and `TurnStages` go by their controller's own code.
+**Cause.** `Ticker` and `TurnStages` went by their controller's own code.
 
-**What a fix needs.** The workers must report their tables, the leader must log them, and every controller must poll those that are logged. That is a change of the control log, and was not built.
+**Fix.** A worker's `Code` names its tables, and the stages that lead to a lookup. The control log has each member's code already, so no new event was needed. Every controller polls the tables of its own code and of all members. A worker with a table creates the topic of ticks if the job had none. The same field tells a leader which code an earlier release has logged in part ([FY5](bug-FY5-no-prints-if-workers-are-upgraded-first.md)).
 
-**Test.** `HalfUpgradedLookupTest.soDoesOneThatOnlyTheWorkersHave` is expected to fail. The same script passes once the controllers have the code.
+A table is dropped from the polls once no member has it, since its topic may be deleted then.
+
+**Test.** `HalfUpgradedLookupTest.soDoesOneThatOnlyTheWorkersHave`.

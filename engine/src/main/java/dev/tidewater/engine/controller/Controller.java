@@ -260,7 +260,7 @@ public final class Controller {
                         offerer.follow(state);
                         if (state.isCreated()) {
                             bounds.endingAt(state.layout().endsByTopic());
-                            ticker.follow(state.layout());
+                            ticker.follow(state.layout(), state.tablesOfMembers());
                             if (state.layout().hasEnded()) {
                                 linger();
                             }

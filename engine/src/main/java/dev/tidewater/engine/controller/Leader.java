@@ -11,6 +11,7 @@ import dev.tidewater.engine.controller.log.LoggedSavepoint;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.log.Memo;
 import dev.tidewater.engine.controller.log.StandbyHeartbeats;
+import dev.tidewater.engine.controller.membership.AbridgedCode;
 import dev.tidewater.engine.controller.membership.Admissions;
 import dev.tidewater.engine.controller.membership.Assignments;
 import dev.tidewater.engine.controller.membership.Challenges;
@@ -209,8 +210,10 @@ final class Leader implements RpcEndpoint.Handler {
                 () -> !lostTails.problems().isEmpty() || !repeats.problems().isEmpty(),
                 onEnded);
         parts.onStart(ending::start).onTick(ending::tick);
+        parts.onTick(new AbridgedCode(context)::tick);
         parts.onTick(new TurnStages(context)::tick);
-        parts.onTick(() -> context.ticker().follow(state.layout())).reporting(context.ticker()::problems);
+        parts.onTick(() -> context.ticker().follow(state.layout(), state.tablesOfMembers()))
+                .reporting(context.ticker()::problems);
         parts.onStart(levels::start).onTick(levels::tick);
     }
 
@@ -324,6 +327,7 @@ final class Leader implements RpcEndpoint.Handler {
                     Request.ScanStep _,
                     Request.MakeMend _,
                     Request.CheckEnd _,
+                    Request.DescribeCode _,
                     Request.Cut _,
                     Request.ReachTurn _,
                     Request.RenewLimit _,

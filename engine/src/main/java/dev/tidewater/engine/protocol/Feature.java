@@ -159,6 +159,9 @@ public enum Feature {
     /** Workers make an operator's changes of one key. An older build would not know the request, and would leave audit records behind an erasure. */
     MENDS(4),
 
+    /** The leader asks workers for the code that an earlier release has logged in part. An older build would not know the request or the event. */
+    RESTATED_CODE(4),
+
     /** A job may be created with an end. An older build would read on past it. */
     UNTIL(4),
 

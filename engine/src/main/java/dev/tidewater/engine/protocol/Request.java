@@ -3,6 +3,7 @@ package dev.tidewater.engine.protocol;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.storage.cell.CellPosition;
 import dev.tidewater.engine.storage.cell.PageQuery;
@@ -190,6 +191,10 @@ public sealed interface Request {
             @Field(1) List<Epoch> epochs,
             @Field(2) List<Long> ends,
             @Field(3) long watermark) implements Request {}
+
+    /** Leader to worker. Answered with {@link Response.OwnCode} if the worker still has this term. */
+    @Case(1500)
+    record DescribeCode(@Field(1) Term term) implements Request {}
 
     /** An epoch, and an input offset that it must have come to before it is cut. */
     record Reach(@Field(1) Epoch epoch, @Field(2) long offset) {}

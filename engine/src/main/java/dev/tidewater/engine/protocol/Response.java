@@ -7,6 +7,7 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.savepoint.RewritePiece;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
 import dev.tidewater.engine.wire.ShuffleCompressor;
@@ -65,6 +66,10 @@ public sealed interface Response {
     /** @param watermark the lowest of the ranges' */
     @Case(1201)
     record AtEnd(@Field(1) long watermark) implements Response {}
+
+    /** What a worker runs, as it said when it joined. */
+    @Case(1500)
+    record OwnCode(@Field(1) Code code) implements Response {}
 
     /** @param mayBeDeposed whether the sender has been unable to write to the control log for so long that another may lead */
     @Case(8)

@@ -25,7 +25,6 @@ import dev.tidewater.engine.repartition.PieceRewriter;
 import dev.tidewater.engine.storage.checkpoint.SstName;
 import dev.tidewater.engine.storage.schema.AbandonedTimers;
 import dev.tidewater.engine.storage.schema.Code;
-import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.worker.call.CallTrace;
 import dev.tidewater.engine.worker.call.RunningCall;
 import java.io.IOException;
@@ -81,7 +80,7 @@ public final class Worker {
         this.settings = settings;
         this.topics = topics;
         this.job = job.requireWhole();
-        this.code = new Code("", JobSchema.of(job, List.of()), job.outputTopics());
+        this.code = Code.unnamed(job);
         this.info = info;
         this.controllers = List.copyOf(controllers);
         this.onDismissed = onDismissed;

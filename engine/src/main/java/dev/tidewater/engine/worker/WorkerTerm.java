@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.BoundedLog;
 import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Ports;
@@ -80,6 +81,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private final Lifetime lifetime;
     private final Ports ports;
     private final TermContext termContext;
+    private final Code code;
     private final MigrationContext migration;
 
     private final Runnable onGranted;
@@ -131,7 +133,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         Settings settings = worker.settings();
         Topics topics = worker.topics();
         Job job = worker.job();
-        Code code = worker.code();
+        this.code = worker.code();
         RpcEndpoint exchange = worker.exchange();
         this.guard = guard;
         this.trace = worker.trace();
@@ -393,6 +395,11 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             case Request.ScanStep step -> scans.serve(step, reply);
             case Request.MakeMend(Mend mend) -> new MendHandler(taskContext, ranges.values()).serve(mend, reply);
             case Request.CheckEnd check -> new EndHandler(taskContext, ranges).serve(check, reply);
+            case Request.DescribeCode(Term asked) ->
+                reply.accept(
+                        asked.equals(termContext.admission().term())
+                                ? new Response.OwnCode(code)
+                                : new Response.Declined("its term has ended"));
             case Request.Cut cut -> cuts.serve(cut, reply);
             case Request.ReachTurn reach -> commonTurn.serve(reach, reply);
             case Request.RenewLimit renewal -> reply.accept(commonTurn.renew(renewal));

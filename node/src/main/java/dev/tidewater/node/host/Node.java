@@ -182,6 +182,10 @@ public final class Node {
         if (!awaitOutputs) {
             Services.awaitTopics(config, api::waitsFor);
         }
+        if (!config.job().broadcastTables().isEmpty()) {
+            // An upgrade may bring the job's first table, and reaches the controllers last.
+            Services.prepareTicks(config);
+        }
         KafkaLog log = Services.openLog(config, loop);
         log.readNearby(config.loaded().topics(), config.job());
         name.zone().ifPresent(zone -> log.readSharedLogsIn(zone, config.loaded().topics(), config.job()));

@@ -233,7 +233,7 @@ public final class Services {
                         note -> LOG.warn("The job goes on, but {}", note)));
     }
 
-    /** It never keeps a controller from starting. A job of an earlier release gets the topic here, before its feature level rises. */
+    /** It never keeps a node from starting. A job of an earlier release gets the topic here, before its feature level rises. */
     static void prepareTicks(NodeConfig config) {
         if (Topics.hasTicks(config.job())) {
             try (KafkaTopics kafka = KafkaTopics.connectPatiently(config.kafka().clientConfig())) {

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** A worker is put to work, the controllers restart, and then a worker comes whose codec would write some keys in other bytes. */
@@ -57,8 +57,7 @@ class DroppedKeyPrintsTest extends StagedResults {
 
         List<String> refusals = refusalsOfOtherBytes();
 
-        KnownBug.expectFailure(
-                "FY5", "refusals", () -> assertThat(refusals).as("the refusals").isNotEmpty());
+        assertThat(refusals).isNotEmpty().allMatch(why -> why.contains("in other bytes"));
     }
 
     private List<String> refusalsOfOtherBytes() {
@@ -87,7 +86,8 @@ class DroppedKeyPrintsTest extends StagedResults {
                         code.examples(),
                         code.withoutExamples(),
                         code.graphVersion(),
-                        code.lineage()),
+                        code.lineage(),
+                        Optional.empty()),
                 join.tried(),
                 join.obstacle(),
                 join.store(),

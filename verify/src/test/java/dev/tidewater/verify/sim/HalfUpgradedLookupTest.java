@@ -10,7 +10,6 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.verify.sim.cluster.Cluster;
@@ -62,7 +61,7 @@ class HalfUpgradedLookupTest {
 
         String bill = billOfATripInABacklog();
 
-        KnownBug.expectFailure("CD6", "trip 1", () -> assertThat(bill).isEqualTo("trip 2"));
+        assertThat(bill).isEqualTo("trip 2");
     }
 
     /** It is sent between the rates 2 and 3, by a clock that is behind. */

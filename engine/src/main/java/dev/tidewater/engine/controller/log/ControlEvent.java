@@ -74,6 +74,10 @@ public sealed interface ControlEvent {
             @Field(2) Code code,
             @Field(value = 71, optional = true) long timeoutMillis) implements ControlEvent {}
 
+    /** A term's code in full, in place of what a leader of an earlier release understood of it. */
+    @Case(1500)
+    record CodeRestated(@Field(1) Term term, @Field(2) Code code) implements ControlEvent {}
+
     /** The one step: every moved range has its new owner and epoch. */
     @Case(5)
     record Planned(

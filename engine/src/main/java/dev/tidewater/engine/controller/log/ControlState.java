@@ -20,6 +20,7 @@ import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.CodecExample;
+import dev.tidewater.engine.storage.schema.Lookups;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -32,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What the control log says: the same on every controller that has read as far. */
@@ -125,6 +127,7 @@ public final class ControlState {
                 includeJournal(admission.journal());
                 layout.ifPresent(present -> outputs.scopes().onAdmitted(admission.term(), present));
             }
+            case ControlEvent.CodeRestated(Term term, Code code) -> restateCode(member(term), code);
             case ControlEvent.ProbesPassed(int journal, long offset) -> {
                 includeJournal(journal);
                 journalEnds.set(journal, offset);
@@ -347,6 +350,23 @@ public final class ControlState {
         return schemas.oldestOfEach().map(this::member);
     }
 
+    /** Those that members of the present graph have, each once. */
+    public Stream<Lookups> lookupsOfMembers() {
+        return schemas.oldestWithEachLookups().flatMap(term -> member(term).code().lookups().stream());
+    }
+
+    /** The topics of their broadcast tables. */
+    public Set<String> tablesOfMembers() {
+        return lookupsOfMembers()
+                .flatMap(lookups -> lookups.tables().stream())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** The members of the present graph whose code a build of an earlier release has sent or logged. */
+    public Stream<Member> membersWithAbridgedCode() {
+        return schemas.withUnknownLookups().stream().map(this::member);
+    }
+
     /** The codecs' examples that members of the present graph have, each list once. */
     public Stream<List<CodecExample>> examplesOfMembers() {
         return schemas.oldestWithEachExamples().map(term -> member(term).code().examples());
@@ -567,6 +587,15 @@ public final class ControlState {
         provenance = next;
     }
 
+    /** Only the latest build to be put to work joins the writers. Two that were let in unchecked may contradict each other, and would refuse all code. */
+    private void restateCode(Member member, Code code) {
+        unindex(member);
+        add(member.withCode(code));
+        if (member.role() != Role.SPARE && provenance.isLatest(code)) {
+            setProvenance(provenance.with(code));
+        }
+    }
+
     private void add(Member member) {
         rosterChanges++;
         members.put(member.term(), member);
@@ -580,8 +609,12 @@ public final class ControlState {
     private void remove(Member member) {
         rosterChanges++;
         members.remove(member.term());
-        Stream.of(byId, byAddress, byBuild).forEach(index -> index.remove(member));
         journalsOfMembers.clear(member.admission().journal());
+        unindex(member);
+    }
+
+    private void unindex(Member member) {
+        Stream.of(byId, byAddress, byBuild).forEach(index -> index.remove(member));
         schemas.remove(member);
     }
 

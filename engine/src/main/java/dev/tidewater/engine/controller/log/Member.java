@@ -43,6 +43,10 @@ public record Member(
                 admission, code, newRole, recoveryPoint, resumptions, timeoutMillis, drained && newRole == role);
     }
 
+    Member withCode(Code whole) {
+        return new Member(admission, whole, role, recoveryPoint, resumptions, timeoutMillis, drained);
+    }
+
     Member asDrained() {
         return new Member(admission, code, role, recoveryPoint, resumptions, timeoutMillis, true);
     }

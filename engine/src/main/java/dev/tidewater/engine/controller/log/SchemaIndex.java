@@ -4,8 +4,10 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.storage.schema.CodecExample;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.Lookups;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.stream.Stream;
@@ -16,6 +18,8 @@ final class SchemaIndex {
             new MemberIndex<>(member -> member.code().schema());
     private final MemberIndex<List<CodecExample>> byExamples =
             new MemberIndex<>(member -> member.code().examples());
+    private final MemberIndex<Optional<Lookups>> byLookups =
+            new MemberIndex<>(member -> member.code().lookups());
     private final Set<Term> outdated = new HashSet<>();
     private List<JobSchema> writers = List.of();
 
@@ -25,6 +29,7 @@ final class SchemaIndex {
         boolean isOutdated = alike.isEmpty() ? !canRead(schema) : isOutdated(alike.first());
         bySchema.add(member);
         byExamples.add(member);
+        byLookups.add(member);
         if (isOutdated) {
             outdated.add(member.term());
         }
@@ -33,6 +38,7 @@ final class SchemaIndex {
     void remove(Member member) {
         bySchema.remove(member);
         byExamples.remove(member);
+        byLookups.remove(member);
         outdated.remove(member.term());
     }
 
@@ -59,6 +65,15 @@ final class SchemaIndex {
     /** Oldest first. */
     Stream<Term> oldestWithEachExamples() {
         return byExamples.oldestOfEach();
+    }
+
+    /** Oldest first. */
+    Stream<Term> oldestWithEachLookups() {
+        return byLookups.oldestOfEach();
+    }
+
+    SortedSet<Term> withUnknownLookups() {
+        return byLookups.with(Optional.empty());
     }
 
     private boolean canRead(JobSchema reader) {

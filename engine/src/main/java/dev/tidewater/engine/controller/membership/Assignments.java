@@ -132,6 +132,7 @@ public final class Assignments {
                     ControlEvent.FallbackMoved _,
                     ControlEvent.Advanced _,
                     ControlEvent.ProbesPassed _,
+                    ControlEvent.CodeRestated _,
                     ControlEvent.Concluded _,
                     ControlEvent.Restated _ -> {}
         }

@@ -1,7 +1,5 @@
 package dev.tidewater.engine.controller.tables;
 
-import dev.tidewater.api.Job;
-import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.protocol.Feature;
@@ -9,7 +7,9 @@ import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.schema.Lookups;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Logs which stages may hold records until their turns: those behind a {@code keyBy} that have a broadcast lookup or lead to one. Each held
@@ -17,14 +17,11 @@ import java.util.List;
  */
 public final class TurnStages {
     private final LeaderContext context;
-    private final List<String> stages;
+    private final Lookups own;
 
     public TurnStages(LeaderContext context) {
         this.context = context;
-        this.stages = context.job().stages().stream()
-                .filter(stage -> stage.isInternal() && stage.admitsState() && leadsToLookup(context.job(), stage))
-                .map(Stage::name)
-                .toList();
+        this.own = Lookups.of(context.job());
     }
 
     /** For a job that starts from these parts of a savepoint. */
@@ -40,6 +37,9 @@ public final class TurnStages {
     }
 
     public void tick() {
+        List<String> stages = Stream.concat(Stream.of(own), context.state().lookupsOfMembers())
+                .flatMap(lookups -> lookups.turnStages().stream())
+                .toList();
         for (String name : stages) {
             JobTopology layout = context.state().layout();
             int stage = layout.numberOf(name);
@@ -48,11 +48,5 @@ public final class TurnStages {
                 context.decisions().decide(new ControlEvent.InputChanged(stage, input.takingTurns()));
             }
         }
-    }
-
-    private static boolean leadsToLookup(Job job, Stage<?, ?> stage) {
-        return !stage.broadcastTables().isEmpty()
-                || job.stages().stream()
-                        .anyMatch(next -> job.sendersTo(next).contains(stage) && leadsToLookup(job, next));
     }
 }

@@ -25,6 +25,7 @@ import dev.tidewater.engine.time.ticks.TickRounds;
 import dev.tidewater.engine.time.ticks.TickWriter;
 import dev.tidewater.engine.time.ticks.TopicEnds;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,12 +57,14 @@ public final class Ticker {
 
     private final Ports ports;
     private final Topics topics;
-    private final boolean writesTicks;
+    private final Job job;
+    private final AnswerTimes times;
     private final RpcEndpoint exchange;
     private final List<Address> controllers;
     private final TickClock clock;
     private final TickWriter writer;
     private final Map<String, EndPoller> inputs = new TreeMap<>();
+    private final Map<String, EndPoller> tables = new TreeMap<>();
     private final TickRounds rounds;
 
     /** The inputs with event time. */
@@ -73,6 +76,8 @@ public final class Ticker {
     private JobTopology layout = new JobTopology("", List.of(), List.of());
     private Recall recall = Recall.DONE;
 
+    private Set<String> workersTables = Set.of();
+    private boolean writesTicks;
     private boolean isAskingBrokers;
 
     private boolean isRunning;
@@ -84,20 +89,16 @@ public final class Ticker {
         this.topics = topics;
         this.exchange = exchange;
         this.controllers = controllers;
-        this.writesTicks = Topics.hasTicks(job);
+        this.job = job;
         this.clock = new TickClock(ports.loop(), exchange, settings, controllers);
         this.writer = new TickWriter(ports, new Partition(topics.ticks(), 0));
-        AnswerTimes times = new AnswerTimes(ports);
+        this.times = new AnswerTimes(ports);
         for (Stage<?, ?> stage : job.stages()) {
             if (!stage.isInternal() && stage.eventTime() != null) {
                 timed.add(stage.input());
             }
-            if (!stage.isInternal() && (writesTicks || stage.eventTime() != null)) {
-                inputs.put(stage.input(), new EndPoller(ports, times, stage.input()));
-            }
         }
-        this.rounds = new TickRounds(
-                ports, ports.random().nextLong(), inputs.values(), EndPoller.ofTablesOf(job, ports, times), writer);
+        this.rounds = new TickRounds(ports, ports.random().nextLong(), inputs.values(), tables.values(), writer);
     }
 
     /** Says that its controller leads from now on. Returns the clock that the workers are to follow. */
@@ -110,9 +111,14 @@ public final class Ticker {
         clock.standBy();
     }
 
-    /** Is called again and again with what the control log says. */
-    public void follow(JobTopology logged) {
+    /**
+     * Is called again and again with what the control log says.
+     *
+     * @param loggedTables the broadcast tables of the workers' code, which an upgrade reaches first
+     */
+    public void follow(JobTopology logged, Set<String> loggedTables) {
         layout = logged;
+        workersTables = loggedTables;
         layout.inputs().forEach(this::forgetLoggedCuts);
         if (!isRunning) {
             tick();
@@ -146,6 +152,7 @@ public final class Ticker {
     }
 
     private void tick() {
+        choosePolls();
         isRunning = layout.has(Feature.TICKS) && !inputs.isEmpty();
         if (!isRunning) {
             return;
@@ -163,6 +170,25 @@ public final class Ticker {
             asked.ifPresent(reading -> write(reading, ends, cut));
             ports.loop().schedule(Math.max(0, dueNanos - ports.loop().nanos()), this::tick);
         });
+    }
+
+    /** Only between two rounds. */
+    private void choosePolls() {
+        Set<String> wanted = new TreeSet<>(workersTables);
+        job.broadcastTables().forEach(table -> wanted.add(table.topic()));
+        keepPolling(tables, wanted);
+        writesTicks = !wanted.isEmpty() || Topics.hasTicks(job);
+        keepPolling(
+                inputs,
+                job.stages().stream()
+                        .filter(stage -> !stage.isInternal() && (writesTicks || stage.eventTime() != null))
+                        .map(Stage::input)
+                        .toList());
+    }
+
+    private void keepPolling(Map<String, EndPoller> pollers, Collection<String> wanted) {
+        pollers.keySet().retainAll(wanted);
+        wanted.forEach(topic -> pollers.computeIfAbsent(topic, _ -> new EndPoller(ports, times, topic)));
     }
 
     /** A reset may lower a cut that is logged, and this controller must not then raise it again. */

@@ -13,7 +13,7 @@ import java.util.function.BiConsumer;
 public final class TickRounds {
     private final Ports ports;
     private final Collection<EndPoller> inputs;
-    private final List<EndPoller> tables;
+    private final Collection<EndPoller> tables;
     private final TickWriter writer;
 
     /** See {@link Tick#writer}. */
@@ -23,7 +23,8 @@ public final class TickRounds {
     private boolean wasAnswered = true;
     private long troubleMillis;
 
-    public TickRounds(Ports ports, long life, Collection<EndPoller> inputs, List<EndPoller> tables, TickWriter writer) {
+    public TickRounds(
+            Ports ports, long life, Collection<EndPoller> inputs, Collection<EndPoller> tables, TickWriter writer) {
         this.ports = ports;
         this.life = life;
         this.inputs = inputs;

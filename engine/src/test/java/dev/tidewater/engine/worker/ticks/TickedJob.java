@@ -109,7 +109,7 @@ abstract class TickedJob {
         Ticker ticker = new Ticker(ports, Settings.DEFAULTS, TOPICS, job, null, List.of());
         // The loop's time of day stands still, so a clock that began later would be behind the others.
         ticker.lead().observe(nowMillis());
-        ticker.follow(layout);
+        ticker.follow(layout, Set.of());
         pass(250);
         return ticker;
     }

@@ -12,6 +12,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.time.ticks.TopicEnds;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** What a leader asks of Kafka, and what it writes. */
@@ -51,7 +52,7 @@ class TickerTest extends TickedJob {
         Ticker ticker = lead(JOB, layoutOf("this").atFeatureLevel(2));
         assertThat(questions).isEmpty();
 
-        ticker.follow(layoutOf("this"));
+        ticker.follow(layoutOf("this"), Set.of());
         pass(250);
 
         assertThat(written).isNotEmpty();
