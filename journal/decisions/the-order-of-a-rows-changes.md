@@ -15,7 +15,7 @@ From feature level 4, a change's mark names its partition, and each row has a no
 
 Across two topics only windows count. So they do within one partition across a reset that has rewound the input.
 
-The last row has two exceptions. If just one change is stamped before its own window, the ends of the windows decide, unless both lie in one gap or one tick ([FC4](../bugs/bug-FC4-a-backdated-change-wins-if-it-is-read-last.md)). And if a growth has moved one key, its earlier partition is read first. A timestamp overrules that only if it differs, and a broker gave it or it lies within its window.
+The last row has two exceptions. If just one change is stamped before its own window, the ends of the windows decide, unless both lie in one gap or one tick ([FC4](../bugs/bug-FC4-a-backdated-change-wins-if-it-is-read-last.md)). And if a growth has moved one key, its earlier partition is read first. A timestamp overrules that only if it differs, the two changes are not of one producer, and a broker gave it or it lies within its window.
 
 ## What we weighed
 | option | why not |
@@ -29,14 +29,14 @@ The last row has two exceptions. If just one change is stamped before its own wi
 ## What stays
 In a gap, and within one tick of a backlog, backdated changes go by their timestamps. So do two changes within 0.1 s whose senders' clocks differ by under 0.4 s.
 
-If a topic grows in a gap, and one writer's timestamps go back across the growth but stay within the gap, its earlier change wins. Its log looks just like that of two sound writers. An outside test showed that for joins of tables and rankings, which had been right there. It also showed a tombstone that lost a tie with its own key's row, which is mended.
+If a topic grows in a gap, and one writer's timestamps go back across the growth but stay within the gap, its earlier change wins unless both have one producer id ([FJ1](../bugs/bug-FJ1-stamps-overrule-a-growth-in-a-gap.md)). Its log looks just like that of two sound writers. An outside test showed that for joins of tables and rankings, which had been right there. It also showed a tombstone that lost a tie with its own key's row, which is mended.
 
 After a restore, a gap begins at the last commit of its partition, which may be old. An outside test showed that two backdated changes then went by their timestamps, though the first was in the savepoint. One that was seen to arrive now comes before one that was found much later.
 
 Two writers that straddled a growth before the job was created are loaded in the order of the partitions, unless brokers stamp the topic. Their log looks just like that of one writer who backdates.
 
 ## The cost
-Counted, and not timed: 32 bytes more for each change in the join's topic, a cell of 52 bytes for each row, and a timer for each deletion. Events cost no more.
+Counted, and not timed: 36 bytes more for each change in the join's topic, a cell of 56 bytes for each row, and a timer for each deletion. Events cost no more.
 
 ## The other operators
 Joins of two tables and rankings ([OD1c](../bugs/bug-OD1c-table-operators-keep-a-stale-row.md)), `joinAsOf` ([CT2b](../bugs/bug-CT2b-as-of-tombstones-go-by-arrival.md)) and a topic's join with itself ([CT3b](../bugs/bug-CT3b-a-topic-joined-with-itself-keeps-no-order.md)) use the same rule.
@@ -52,6 +52,6 @@ The first two kinds keep notes through `RowChange`. A note of a deletion, and ev
 
 **What stays.** In `joinAsOf`, a tombstone cannot undo a row that has taken effect before it arrives. That matters only if the row was written again with a time that is both late and older than the deleted row's. A table's `to(output)` and `changes()` have no stage of their own, so they pass changes on as they are read.
 
-**The cost,** counted and not timed. These jobs get a topic of ticks, and rounds of progress marks. Each record on the way to such a stage has 24 bytes more, a change 56, and each row a note of 45 bytes. For `joinAsOf` that concerns only a table with a time field and keys that have spellings. It writes two notes for each change, and reads all of a key's notes for one that was overtaken.
+**The cost,** counted and not timed. These jobs get a topic of ticks, and rounds of progress marks. Each record on the way to such a stage has 24 bytes more, a change 60, and each row a note of 49 bytes. For `joinAsOf` that concerns only a table with a time field and keys that have spellings. It writes two notes for each change, and reads all of a key's notes for one that was overtaken.
 
 A join with itself whose keys have spellings now waits like any other `join`: for one round of marks in calm, and in state through a backlog or a first load. A change of the graph that replaces it needs a moment in which its topic is quiet.

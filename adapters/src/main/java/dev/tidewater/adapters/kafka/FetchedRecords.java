@@ -6,6 +6,7 @@ import dev.tidewater.engine.port.Flaws;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Senders;
 import dev.tidewater.engine.wire.MalformedException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -66,6 +67,7 @@ final class FetchedRecords {
     private final BufferSupplier buffers = BufferSupplier.create();
     private final BatchReader.Toll toll = this::pay;
     private final Flaws flaws = new Flaws();
+    private final Senders senders = new Senders();
     private byte[] scratch = new byte[0];
     private long nextOffset;
     private int leaderEpoch = Records.NO_EPOCH;
@@ -195,7 +197,7 @@ final class FetchedRecords {
                 wanted.maxBytes(), Math.max(MIN_FETCH_BYTES, cut ? usedBytes + usedBytes / 4L : 2L * usedBytes));
         long fetchBytes = Math.min(Integer.MAX_VALUE, Math.max(likely, largestBatchBytes + largestBatchBytes / 4L));
         return new Decoded(
-                Result.ok(flaws.addTo(records).withSeal(new Records.Seal(Visits.NONE, lastBatch()))),
+                Result.ok(flaws.addTo(records).sentBy(senders).withSeal(new Records.Seal(Visits.NONE, lastBatch()))),
                 (int) fetchBytes,
                 open != null && stoppedInBatch);
     }
@@ -299,6 +301,7 @@ final class FetchedRecords {
             allowedBytes = open.allowanceOf(wanted.partition());
         }
         long from = Math.max(nextOffset, batch.baseOffset());
+        senders.add(batch.baseOffset(), batch.producerId());
         try {
             stoppedInBatch = !readRecords(reader);
             return !stoppedInBatch;

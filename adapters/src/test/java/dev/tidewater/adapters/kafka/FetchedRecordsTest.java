@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Senders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -33,6 +34,7 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -54,6 +56,32 @@ class FetchedRecordsTest {
                     .extracting(Records::count, Records::nextOffset)
                     .containsExactly(1, 1L);
         }
+    }
+
+    @Test
+    void eachRecordNamesItsProducer() {
+        ByteBuffer bytes = ByteBuffer.allocate(4096);
+        long[] producers = {0, 0, RecordBatch.NO_PRODUCER_ID, 9, 0};
+        for (int offset = 0; offset < producers.length; offset++) {
+            SimpleRecord record = new SimpleRecord(1, new byte[10]);
+            MemoryRecords batch = producers[offset] < 0
+                    ? MemoryRecords.withRecords(offset, Compression.NONE, record)
+                    : MemoryRecords.withIdempotentRecords(
+                            offset,
+                            Compression.NONE,
+                            producers[offset],
+                            (short) 0,
+                            offset,
+                            RecordBatch.NO_PARTITION_LEADER_EPOCH,
+                            record);
+            bytes.put(batch.buffer());
+        }
+
+        Senders senders = records(decode(bytes.flip(), 1 << 20)).senders();
+
+        assertThat(senders.at(2)).isEqualTo(Senders.UNKNOWN);
+        assertThat(senders.at(0)).isEqualTo(senders.at(1)).isEqualTo(senders.at(4));
+        assertThat(List.of(senders.at(0), senders.at(2), senders.at(3))).doesNotHaveDuplicates();
     }
 
     @Test

@@ -14,8 +14,9 @@ import java.util.regex.Pattern;
  * @param metMillis the watermark of its own partition if it is late, or else {@link #ON_TIME}
  * @param origin a hash of its topic and its key there
  * @param partition stands for its partition, its topic's id and its input's last reset, if it is on the way to a join's table. Two offsets compare only if this is equal
+ * @param sender stands for its producer if there is a partition, or is 0 if that is not known
  */
-public record SourceMark(int generation, long offset, long metMillis, int origin, long partition) {
+public record SourceMark(int generation, long offset, long metMillis, int origin, long partition, int sender) {
     public static final long ON_TIME = Long.MIN_VALUE;
 
     /** In place of the watermark, for a change that its table had before the job began to read it. Only a job with an erasure has such marks. */
@@ -26,7 +27,7 @@ public record SourceMark(int generation, long offset, long metMillis, int origin
     /** Without a partition. */
     public static final int BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
 
-    public static final int MAX_BYTES = BYTES + Long.BYTES;
+    public static final int MAX_BYTES = BYTES + Long.BYTES + Integer.BYTES;
 
     /** The end of the name of a state that every operator with an erasure declares. */
     public static final String ERASED_AT = "erased-at";
@@ -43,7 +44,7 @@ public record SourceMark(int generation, long offset, long metMillis, int origin
     }
 
     public SourceMark(int generation, long offset, long metMillis, int origin) {
-        this(generation, offset, metMillis, origin, UNKNOWN_PARTITION);
+        this(generation, offset, metMillis, origin, UNKNOWN_PARTITION, 0);
     }
 
     public static boolean isNeededBy(Job job) {
@@ -81,7 +82,8 @@ public record SourceMark(int generation, long offset, long metMillis, int origin
                 in.getLong(),
                 in.getLong(),
                 in.getInt(),
-                stored < 0 ? in.getLong() : UNKNOWN_PARTITION);
+                stored < 0 ? in.getLong() : UNKNOWN_PARTITION,
+                stored < 0 ? in.getInt() : 0);
     }
 
     /** The length of the written mark that begins with this byte. */
@@ -93,13 +95,14 @@ public record SourceMark(int generation, long offset, long metMillis, int origin
         return partition == UNKNOWN_PARTITION ? BYTES : MAX_BYTES;
     }
 
-    /** If there is a partition, it comes last, and the generation is stored with its bits inverted. */
+    /** If there is a partition, it comes last with the sender, and the generation is stored with its bits inverted. */
     public ByteBuffer writeWholeTo(ByteBuffer out) {
         return partition == UNKNOWN_PARTITION
                 ? writeTo(out)
                 : new SourceMark(~generation, offset, metMillis, origin)
                         .writeTo(out)
-                        .putLong(partition);
+                        .putLong(partition)
+                        .putInt(sender);
     }
 
     /** Leaves the partition out. Savepoints keep these bytes, which sort one key's events as they were sent. */
@@ -108,7 +111,7 @@ public record SourceMark(int generation, long offset, long metMillis, int origin
     }
 
     public SourceMark havingMet(long millis) {
-        return new SourceMark(generation, offset, millis, origin, partition);
+        return new SourceMark(generation, offset, millis, origin, partition, sender);
     }
 
     public boolean isLate() {

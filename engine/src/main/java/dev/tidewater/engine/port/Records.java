@@ -38,7 +38,8 @@ public record Records(
         Seal seal,
         int[] headerLengths,
         int servingEpoch,
-        boolean areStampedByBroker) {
+        boolean areStampedByBroker,
+        Senders senders) {
     public static final int NO_EPOCH = -1;
 
     /** The memory that a record takes in a reader's queue, apart from its key, value and headers. */
@@ -116,7 +117,8 @@ public record Records(
                 seal,
                 headerLengths,
                 NO_EPOCH,
-                false);
+                false,
+                Senders.NONE);
     }
 
     /** With no flaws and no headers. */
@@ -239,14 +241,18 @@ public record Records(
     }
 
     public Records servedIn(int epoch) {
-        return from(epoch, areStampedByBroker);
+        return from(epoch, areStampedByBroker, senders);
     }
 
     public Records stampedByBroker(boolean all) {
-        return all == areStampedByBroker ? this : from(servingEpoch, all);
+        return all == areStampedByBroker ? this : from(servingEpoch, all, senders);
     }
 
-    private Records from(int epoch, boolean hasBrokersStamps) {
+    public Records sentBy(Senders known) {
+        return from(servingEpoch, areStampedByBroker, known);
+    }
+
+    private Records from(int epoch, boolean hasBrokersStamps, Senders known) {
         return new Records(
                 count,
                 data,
@@ -265,7 +271,8 @@ public record Records(
                 seal,
                 headerLengths,
                 epoch,
-                hasBrokersStamps);
+                hasBrokersStamps,
+                known);
     }
 
     /** As if compaction had removed the records at some offsets. */
@@ -328,7 +335,8 @@ public record Records(
                         ? headerLengths
                         : IntStream.of(kept).map(this::headerLength).toArray(),
                 servingEpoch,
-                areStampedByBroker);
+                areStampedByBroker,
+                senders);
     }
 
     private static long[] pick(long[] column, int[] indexes) {
@@ -397,6 +405,7 @@ public record Records(
                 otherSeal,
                 headerLengths,
                 servingEpoch,
-                areStampedByBroker);
+                areStampedByBroker,
+                senders);
     }
 }

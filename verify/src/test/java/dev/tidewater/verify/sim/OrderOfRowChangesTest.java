@@ -15,6 +15,7 @@ import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Remedy;
@@ -632,6 +633,32 @@ class OrderOfRowChangesTest {
         @Test
         void alsoIfItsTimestampsGoBackWithinTheStop() {
             startAndGrow();
+
+            whileAway(cluster.machines(), () -> {
+                LOWER.forEach(key -> writeAs(7, only(ROWS), key, "replaced", nowMillis()));
+                LOWER.forEach(key -> writeAs(7, partitionOf(ROWS, key), key, "last", nowMillis() - 1_000));
+            });
+
+            assertThat(lookUpEachRow()).containsOnly("last");
+        }
+
+        @Test
+        void ordersTwoProducersWithIdsByTheirTimestampsInAFullStop() {
+            startAndGrow();
+
+            whileAway(cluster.machines(), () -> {
+                LOWER.forEach(key -> writeAs(8, partitionOf(ROWS, key), key, "replaced", nowMillis()));
+                pass(1);
+                LOWER.forEach(key -> writeAs(7, only(ROWS), key, "last", nowMillis()));
+            });
+
+            assertThat(lookUpEachRow()).containsOnly("last");
+        }
+
+        /** Its log is that of two sound writers, which need the other row. */
+        @Test
+        void keepsTheOrderOfAWriterWithNoIdWhoseTimestampsGoBack() {
+            startAndGrow();
             whileAway(cluster.machines(), () -> {
                 LOWER.forEach(key -> write(only(ROWS), key, "replaced", nowMillis()));
                 LOWER.forEach(key -> write(partitionOf(ROWS, key), key, "last", nowMillis() - 1_000));
@@ -647,6 +674,11 @@ class OrderOfRowChangesTest {
             whileAway(cluster.machines(), this::changeByEachWriter);
 
             assertThat(lookUpEachRow()).containsOnly("last");
+        }
+
+        private void writeAs(long producerId, SimPartition partition, String key, String row, long stampMillis) {
+            partition.produceAs(
+                    producerId, List.of(new Entry(TEXT.encode(key), TEXT.encode(row), List.of())), stampMillis, 0);
         }
 
         private void startAndGrow() {

@@ -7,6 +7,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Senders;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourcePlace;
 import dev.tidewater.engine.time.Watermark;
@@ -114,6 +115,10 @@ final class SourceMarker {
             // Such a key has an order only within one partition.
             origin ^= Long.hashCode(name);
         }
-        return Optional.of(new SourceMark(generation, records.offsets()[index], metMillis, origin, name));
+        long offset = records.offsets()[index];
+        int sender = name == SourceMark.UNKNOWN_PARTITION
+                ? Senders.UNKNOWN
+                : records.senders().at(offset);
+        return Optional.of(new SourceMark(generation, offset, metMillis, origin, name, sender));
     }
 }

@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.join;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.spi.SourceMark;
+import dev.tidewater.engine.port.Senders;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.SourceTime;
@@ -33,15 +34,22 @@ final class RowOrder {
     /**
      * A change of the row.
      *
-     * @param origin with the partition and the offset, that of its {@link SourceMark}
+     * @param origin with the partition, the offset and the sender, that of its {@link SourceMark}
      * @param sentAfterMillis with the next, the {@linkplain SourceTime window} in which it reached Kafka
      */
     record Change(
-            int origin, long partition, long offset, long stampMillis, long sentAfterMillis, long arrivedByMillis) {
-        static final int BYTES = Integer.BYTES + 5 * Long.BYTES;
+            int origin,
+            long partition,
+            long offset,
+            long stampMillis,
+            long sentAfterMillis,
+            long arrivedByMillis,
+            int sender) {
+        static final int BYTES = 2 * Integer.BYTES + 5 * Long.BYTES;
 
         static Change readFrom(ByteBuffer in) {
-            return new Change(in.getInt(), in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong());
+            return new Change(
+                    in.getInt(), in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getInt());
         }
 
         ByteBuffer writeTo(ByteBuffer out) {
@@ -50,7 +58,8 @@ final class RowOrder {
                     .putLong(offset)
                     .putLong(stampMillis)
                     .putLong(sentAfterMillis)
-                    .putLong(arrivedByMillis);
+                    .putLong(arrivedByMillis)
+                    .putInt(sender);
         }
 
         private boolean hasPartition() {
@@ -59,20 +68,21 @@ final class RowOrder {
     }
 
     /**
-     * The change that made the row what it is. Its offset is stored only with its partition.
+     * The change that made the row what it is. Its offset and sender are stored only with its partition.
      *
      * @param historyFromMillis the timestamp of the last change that every event sees. The {@link RowHistory} has nothing from before it
      */
     record Latest(Change change, long historyFromMillis) {
         byte[] toBytes() {
-            ByteBuffer out = ByteBuffer.allocate(Integer.BYTES + (change.hasPartition() ? 6 : 4) * Long.BYTES)
+            ByteBuffer out = ByteBuffer.allocate(
+                            Long.BYTES + (change.hasPartition() ? Change.BYTES : Integer.BYTES + 3 * Long.BYTES))
                     .putInt(change.origin)
                     .putLong(change.stampMillis)
                     .putLong(change.sentAfterMillis)
                     .putLong(change.arrivedByMillis)
                     .putLong(historyFromMillis);
             if (change.hasPartition()) {
-                out.putLong(change.partition).putLong(change.offset);
+                out.putLong(change.partition).putLong(change.offset).putInt(change.sender);
             }
             return out.array();
         }
@@ -85,8 +95,9 @@ final class RowOrder {
             long historyFromMillis = in.getLong();
             long partition = in.hasRemaining() ? in.getLong() : SourceMark.UNKNOWN_PARTITION;
             long offset = in.hasRemaining() ? in.getLong() : -1;
+            int sender = in.hasRemaining() ? in.getInt() : Senders.UNKNOWN;
             return new Latest(
-                    new Change(origin, partition, offset, stampMillis, sentAfterMillis, arrivedByMillis),
+                    new Change(origin, partition, offset, stampMillis, sentAfterMillis, arrivedByMillis, sender),
                     historyFromMillis);
         }
     }
@@ -112,7 +123,8 @@ final class RowOrder {
                 mark.offset(),
                 stampMillis,
                 source.sentAfterMillis(),
-                source.arrivedByMillis());
+                source.arrivedByMillis(),
+                mark.sender());
         this.winsATie = winsATie;
     }
 
@@ -165,9 +177,10 @@ final class RowOrder {
         long difference = change.partition ^ other.partition;
         boolean isOfAnotherReading = arePlaced && (difference >>> TOPIC_SHIFT != 0 || (difference & ~REWIND_MASK) == 0);
         // Such a key has moved in a growth, and its earlier partition is read first. Only a writer that learnt late of
-        // the growth makes that wrong.
+        // the growth makes that wrong, and no producer goes back to a lower number of partitions.
+        boolean isOfOneSender = change.sender != Senders.UNKNOWN && change.sender == other.sender;
         boolean keepsItsPlace = change.origin == other.origin
-                && (change.stampMillis == other.stampMillis || !(arePlaced && stampTellsArrival()));
+                && (isOfOneSender || change.stampMillis == other.stampMillis || !(arePlaced && stampTellsArrival()));
         return (isOfAnotherReading || keepsItsPlace)
                 ? arePlaced && rule.isSurelyBefore(change.arrivedByMillis, other.sentAfterMillis)
                 : precedes(other.stampMillis, other.sentAfterMillis, other.arrivedByMillis);

@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Senders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -18,6 +19,7 @@ final class RecordColumns {
 
     private final List<Row> rows = new ArrayList<>();
     final Flaws flaws = new Flaws();
+    final Senders senders = new Senders();
     private final Predicate<Entry> isLarge;
     private int bytes;
     private int nextRecordBytes;
@@ -75,7 +77,7 @@ final class RecordColumns {
             // Headers follow their value with no gap.
             at = copy(row.headers, records.data(), at - PADDING);
         }
-        return flaws.addTo(records);
+        return flaws.addTo(records).sentBy(senders);
     }
 
     private static int copy(byte @Nullable [] field, byte[] data, int at) {

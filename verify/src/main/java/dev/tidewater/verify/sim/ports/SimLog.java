@@ -204,22 +204,23 @@ public final class SimLog implements Log {
             return records;
         }
         return new Records(
-                records.count(),
-                records.data(),
-                records.offsets(),
-                records.timestamps(),
-                records.keyStarts(),
-                records.keyLengths(),
-                records.valueStarts(),
-                records.valueLengths(),
-                records.nextOffset(),
-                /* endOffset= */ records.nextOffset(),
-                records.leaderEpoch(),
-                records.oversized(),
-                records.nextRecordBytes(),
-                records.flaws(),
-                records.seal(),
-                records.headerLengths());
+                        records.count(),
+                        records.data(),
+                        records.offsets(),
+                        records.timestamps(),
+                        records.keyStarts(),
+                        records.keyLengths(),
+                        records.valueStarts(),
+                        records.valueLengths(),
+                        records.nextOffset(),
+                        /* endOffset= */ records.nextOffset(),
+                        records.leaderEpoch(),
+                        records.oversized(),
+                        records.nextRecordBytes(),
+                        records.flaws(),
+                        records.seal(),
+                        records.headerLengths())
+                .sentBy(records.senders());
     }
 
     @Override

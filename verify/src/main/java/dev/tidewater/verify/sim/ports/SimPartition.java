@@ -154,8 +154,13 @@ public final class SimPartition {
 
     /** Adds what another producer has had acknowledged, and then a gap. Returns the first offset. */
     public long produce(List<Entry> entries, long millis, int gap) {
+        return produceAs(NO_PRODUCER, entries, millis, gap);
+    }
+
+    /** The same from a producer that may have an id. */
+    public long produceAs(long producerId, List<Entry> entries, long millis, int gap) {
         long base = endOf(batches.size());
-        batches.add(new StoredBatch(base, base + entries.size() + gap, millis, NO_PRODUCER, 0, entries));
+        batches.add(new StoredBatch(base, base + entries.size() + gap, millis, producerId, 0, entries));
         replicate(batches.size());
         return base;
     }
@@ -539,6 +544,7 @@ public final class SimPartition {
             if (batch.base() >= hidden.stableEnd(Long.MAX_VALUE) || batch.base() >= endOfEpoch(epoch)) {
                 break;
             }
+            columns.senders.add(batch.base(), batch.producerId());
             for (long at = Math.max(offset, batch.base());
                     at < batch.base() + batch.entries().size();
                     at++) {
