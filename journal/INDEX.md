@@ -844,8 +844,10 @@
 - [TE5. A long call that met eleven pauses still committed the job's fallback](bugs/bug-TE5-eleventh-pause.md)
 - [TE6. One early timer kept a value from expiring for a whole backfill](bugs/bug-TE6-early-timer-keeps-a-value-alive.md)
 - [TF1. JSON state whose getter gives a default for null blocked its range](bugs/bug-TF1-getter-with-a-default.md)
+- [TF1b, TF2b. A read names an offset of another partition, or of a deleted topic](bugs/bug-TF1b-a-read-names-the-home-partitions-offset.md)
 - [TF2. A number in a JSON input passed for a constant of an enum whose codes are text](bugs/bug-TF2-number-for-an-enum-with-codes.md)
 - [TF3. JSON state lost its order where a field was declared by an interface](bugs/bug-TF3-order-lost-behind-an-interface.md)
+- [TF3b, TF4b. The trial of a serde passed keys whose order differs in each JVM](bugs/bug-TF3b-a-serdes-trial-proved-nothing.md)
 - [TF4. After three growths, `copy-unread --key-order partitions` still reordered the events of a few keys](bugs/bug-TF4-three-growths-and-few-keys.md)
 - [TF5. A missing primitive could be read as 0 if its class had a setter or a creator](bugs/bug-TF5-missing-primitive-beside-a-setter.md)
 - [TF6. An export could not be imported if one stage had abandoned a name that another keeps](bugs/bug-TF6-import-with-a-shared-abandoned-name.md)

@@ -3,6 +3,7 @@ package dev.tidewater.serde;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -37,6 +39,19 @@ final class KeyParts {
                     .filter(field -> (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0)
                     .filter(field -> !field.isSynthetic() && field.trySetAccessible())
                     .toList();
+        }
+    };
+
+    private static final ClassValue<Map<Field, Method>> ACCESSORS = new ClassValue<>() {
+        @Override
+        protected Map<Field, Method> computeValue(Class<?> type) {
+            Map<Field, Method> accessors = new HashMap<>();
+            for (Field field : FIELDS.get(type)) {
+                Stream.of(type.getMethods())
+                        .filter(method -> isAccessorOf(method, field) && method.trySetAccessible())
+                        .forEach(method -> accessors.put(field, method));
+            }
+            return accessors;
         }
     };
 
@@ -95,12 +110,34 @@ final class KeyParts {
         } else {
             for (Field field : FIELDS.get(value.getClass())) {
                 way.add(new Step(value, field));
-                visit(get(field, value), way, visitor, seen);
+                Object held = get(field, value);
+                visit(held, way, visitor, seen);
+                if (held instanceof Map || held instanceof Collection) {
+                    visit(copyByAccessor(value, field, held), way, visitor, seen);
+                }
                 way.remove(way.size() - 1);
             }
         }
         // One object may lie in two places, and be written differently in each.
         seen.remove(value);
+    }
+
+    /** A serializer may see only what an accessor returns, such as a {@code Map.copyOf} of the field. Null if that is what the field holds. */
+    @SuppressWarnings("ReferenceEquality") // A copy is equal.
+    private static @Nullable Object copyByAccessor(Object holder, Field field, Object held) {
+        Method accessor = ACCESSORS.get(holder.getClass()).get(field);
+        try {
+            Object given = accessor == null ? held : accessor.invoke(holder);
+            return given == held ? null : given;
+        } catch (ReflectiveOperationException refused) {
+            return null;
+        }
+    }
+
+    private static boolean isAccessorOf(Method method, Field field) {
+        return method.getParameterCount() == 0
+                && (method.getName().equals(field.getName())
+                        || method.getName().equalsIgnoreCase("get" + field.getName()));
     }
 
     private static boolean isLeaf(Object value) {

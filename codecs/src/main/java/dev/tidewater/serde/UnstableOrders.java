@@ -18,11 +18,12 @@ import java.util.Set;
 import java.util.Spliterator;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a map or a set in a key whose order differs from one JVM to the next, and may get into the key's bytes. A serializer cannot be asked
  * whether it sorts, so it is tried: it is given two equal keys that have two elements in that place, in opposite orders. Only if it writes
- * both alike does the key pass. Each place in a key's type is tried once.
+ * both alike, and shows both elements, does the key pass. Each place in a key's type is tried once.
  */
 final class UnstableOrders {
     /** Those of {@code Map.of}, {@code Set.of} and their {@code copyOf}, which are shuffled anew in each JVM. */
@@ -42,7 +43,7 @@ final class UnstableOrders {
         UNKNOWN
     }
 
-    /** @param orders of each of the key's collections that has the two elements */
+    /** @param orders of each of the key's collections that has just the elements which were tried */
     private record Written(List<List<?>> orders, String bytes) {}
 
     private final Function<Object, byte[]> serializer;
@@ -61,9 +62,11 @@ final class UnstableOrders {
             }
         });
         for (Map.Entry<Object, List<Step>> place : found) {
-            Verdict verdict = verdicts.computeIfAbsent(
-                    place.getValue().stream().map(Step::kind).toList(),
-                    unused -> tryAt(place.getValue(), place.getKey()));
+            List<Object> kinds = place.getValue().stream().map(Step::kind).toList();
+            if (!verdicts.containsKey(kinds) && isLeftOut(key, place.getValue(), place.getKey())) {
+                continue;
+            }
+            Verdict verdict = verdicts.computeIfAbsent(kinds, unused -> tryAt(place.getValue(), place.getKey()));
             if (verdict != Verdict.SORTS) {
                 return Optional.of("The serde %s the key's %s in an order that differs in each JVM"
                         .formatted(
@@ -107,14 +110,44 @@ final class UnstableOrders {
         return holds[0];
     }
 
+    /** Such a key is safe, but says nothing of others, whose elements the serializer may write. */
+    private boolean isLeftOut(Object key, List<Step> way, Object part) {
+        Optional<Written> without = write(way, part, List.of(), null);
+        return without.isPresent()
+                && without.get().orders.contains(List.of())
+                && without.get().bytes.equals(Arrays.toString(serializer.apply(key)));
+    }
+
+    /** A serializer may leave out some entries, such as those with an empty value, so each of a map's values is tried. */
     private Verdict tryAt(List<Step> way, Object part) {
+        Collection<?> values = part instanceof Map<?, ?> map ? map.values() : List.of(part);
+        return values.stream()
+                .distinct()
+                .limit(MAX_ELEMENTS_TRIED)
+                .map(value -> tryAt(way, part, value))
+                .filter(verdict -> verdict != Verdict.UNKNOWN)
+                .findFirst()
+                .orElse(Verdict.UNKNOWN);
+    }
+
+    private Verdict tryAt(List<Step> way, Object part, @Nullable Object value) {
         List<Object> candidates = candidatesFor(elementsOf(part));
         for (int second = 1; second < candidates.size(); second++) {
             for (int first = 0; first < second; first++) {
-                Optional<Written> one = write(way, part, candidates.get(first), candidates.get(second));
-                Optional<Written> other = write(way, part, candidates.get(second), candidates.get(first));
-                if (one.isPresent() && other.isPresent() && !one.get().orders.equals(other.get().orders)) {
-                    return one.get().bytes.equals(other.get().bytes) ? Verdict.SORTS : Verdict.FOLLOWS;
+                List<Object> pair = List.of(candidates.get(first), candidates.get(second));
+                Optional<Written> one = write(way, part, pair, value);
+                Optional<Written> other = write(way, part, List.of(pair.get(1), pair.get(0)), value);
+                if (one.isEmpty() || other.isEmpty() || one.get().orders.equals(other.get().orders)) {
+                    continue;
+                }
+                String bytes = one.get().bytes;
+                if (!bytes.equals(other.get().bytes)) {
+                    return Verdict.FOLLOWS;
+                }
+                if (pair.stream()
+                        .flatMap(alone -> write(way, part, List.of(alone), value).stream())
+                        .noneMatch(single -> single.bytes.equals(bytes))) {
+                    return Verdict.SORTS;
                 }
             }
         }
@@ -142,14 +175,16 @@ final class UnstableOrders {
     }
 
     /** Empty if the key's classes or the serializer refuse these elements. */
-    private Optional<Written> write(List<Step> way, Object part, Object first, Object second) {
+    private Optional<Written> write(List<Step> way, Object part, List<Object> tried, @Nullable Object value) {
         Deque<Runnable> undo = new ArrayDeque<>();
         try {
-            Object key = KeyParts.replace(way, part, pairLike(part, first, second), undo);
+            Object key = KeyParts.replace(way, part, like(part, tried, value), undo);
             List<List<?>> orders = new ArrayList<>();
             KeyParts.visit(key, (each, unused) -> {
                 Collection<?> elements = elementsOf(each);
-                if (elements.size() == 2 && Set.of(first, second).equals(new HashSet<>(elements))) {
+                if ((each instanceof Map || each instanceof Set)
+                        && elements.size() == tried.size()
+                        && new HashSet<>(elements).containsAll(tried)) {
                     orders.add(List.copyOf(elements));
                 }
             });
@@ -164,17 +199,14 @@ final class UnstableOrders {
     }
 
     /** It is of a class that promises no order, since a serializer may keep the order of one that does. */
-    private static Object pairLike(Object part, Object first, Object second) {
-        if (part instanceof Map<?, ?> map) {
-            Object value = map.values().iterator().next();
-            Map<Object, Object> pair = new HashMap<>(1, ONE_BUCKET);
-            pair.put(first, value);
-            pair.put(second, value);
-            return pair;
+    private static Object like(Object part, List<Object> elements, @Nullable Object value) {
+        if (part instanceof Map) {
+            Map<Object, Object> map = new HashMap<>(1, ONE_BUCKET);
+            elements.forEach(element -> map.put(element, value));
+            return map;
         }
-        Set<Object> pair = new HashSet<>(1, ONE_BUCKET);
-        pair.add(first);
-        pair.add(second);
-        return pair;
+        Set<Object> set = new HashSet<>(1, ONE_BUCKET);
+        set.addAll(elements);
+        return set;
     }
 }

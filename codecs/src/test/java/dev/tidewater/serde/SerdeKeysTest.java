@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -66,6 +68,23 @@ class SerdeKeysTest {
         final Map<String, String> labels = Map.of("a", "1", "b", "2");
     }
 
+    record Guarded(Map<String, String> labels) {
+        @Override
+        public Map<String, String> labels() {
+            return Map.copyOf(labels);
+        }
+    }
+
+    static final class GuardedBean {
+        private final Map<String, String> labels = SerdeKeysTest.labels(3);
+
+        public Map<String, String> getLabels() {
+            return Map.copyOf(labels);
+        }
+    }
+
+    record Annotated(String name, @JsonIgnore Map<String, String> notes) {}
+
     private static final ObjectMapper PLAIN = new ObjectMapper();
     private static final ObjectMapper SORTING =
             new ObjectMapper().enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS);
@@ -124,6 +143,34 @@ class SerdeKeysTest {
     }
 
     @Test
+    void labelsThatTheSerializerLeavesOutProveNothing() throws IOException {
+        Series empty = new Series("m", Map.of("a", "", "b", ""));
+        Series mixed = new Series("m", Map.of("a", "", "b", "", "c", "x", "d", "x"));
+        Codec<Series> plain = codec(Series.class, withoutEmpties(PLAIN)).forKeys();
+        Codec<Series> sorting = codec(Series.class, withoutEmpties(SORTING)).forKeys();
+
+        assertThat(plain.encode(empty)).isEqualTo(sorting.encode(empty));
+        assertThatThrownBy(() -> plain.encode(mixed)).hasMessageContaining("writes the key's");
+        assertThat(sorting.encode(mixed)).isEqualTo(withoutEmpties(SORTING).writeValueAsBytes(mixed));
+    }
+
+    @Test
+    void aMapThatIsNeverWrittenMayHaveAnyOrder() throws IOException {
+        Annotated key = new Annotated("m", Map.copyOf(labels(5)));
+
+        assertThat(codec(Annotated.class, PLAIN).forKeys().encode(key)).isEqualTo(PLAIN.writeValueAsBytes(key));
+    }
+
+    @Test
+    void aCopyThatAnAccessorMakesIsFound() throws IOException {
+        Guarded key = new Guarded(labels(3));
+
+        assertWaits(Guarded.class, key);
+        assertWaits(GuardedBean.class, new GuardedBean());
+        assertThat(codec(Guarded.class, SORTING).forKeys().encode(key)).isEqualTo(SORTING.writeValueAsBytes(key));
+    }
+
+    @Test
     void enumsAreFoundWhateverTheyAreWrittenAs() {
         assertWaits(Grant.class, new Grant(new HashSet<>(List.of(Right.values()))));
     }
@@ -179,6 +226,12 @@ class SerdeKeysTest {
         assertThatThrownBy(() -> codec(type, PLAIN).forKeys().encode(key))
                 .isInstanceOf(UnknownSchemaException.class)
                 .hasMessageContaining("differs in each JVM");
+    }
+
+    private static ObjectMapper withoutEmpties(ObjectMapper mapper) {
+        return mapper.copy()
+                .setDefaultPropertyInclusion(
+                        JsonInclude.Value.construct(JsonInclude.Include.NON_EMPTY, JsonInclude.Include.NON_EMPTY));
     }
 
     private static Map<String, String> labels(int count) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param headers empty if they are malformed or too many
  * @param call {@link #ON_TIME}, {@link #LATE}, or the index of the stage's function for late events that is to get it
+ * @param lastReset names the last reset of its partition before it was read, or is 0. Another record may have had its offset before that
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
 public record SentRecord(
@@ -25,7 +26,8 @@ public record SentRecord(
         Optional<List<Header>> headers,
         byte[] key,
         byte @Nullable [] value,
-        int call) {
+        int call,
+        long lastReset) {
     public static final int ON_TIME = -1;
 
     /** It was late, and its stage has no late topic or allows that much. */
@@ -34,16 +36,27 @@ public record SentRecord(
     public static final Codec<SentRecord> CODEC = new Layout();
 
     /** Where an encoded one lay in its topic, and where its key lies among its bytes. */
-    public record Place(int partition, long offset, int keyStart, int keyLength) {}
+    public record Place(int partition, long offset, int keyStart, int keyLength, long lastReset) {}
 
     /** Reads no more than it must. Empty if these bytes are not such a record. */
     public static Optional<Place> placeIn(byte[] bytes, int start, int length) {
-        int keyAt = Layout.FIXED_BYTES + Integer.BYTES;
-        ByteBuffer in = ByteBuffer.wrap(bytes);
-        int keyLength = length < keyAt ? -1 : in.getInt(start + Layout.FIXED_BYTES);
-        return keyLength < 0 || keyLength > length - keyAt
-                ? Optional.empty()
-                : Optional.of(new Place(in.getInt(start), in.getLong(start + Integer.BYTES), start + keyAt, keyLength));
+        ByteBuffer in = ByteBuffer.wrap(bytes, start, length);
+        try {
+            int partition = in.getInt();
+            long offset = in.getLong();
+            int headers =
+                    in.position(start + Layout.FIXED_BYTES - Integer.BYTES).getInt();
+            int keyLength = Layout.skip(in);
+            for (long left = 1 + 2L * Math.max(0, headers); left > 0; left--) {
+                Layout.skip(in);
+            }
+            int keyStart = start + Layout.FIXED_BYTES + Integer.BYTES;
+            return keyLength < 0
+                    ? Optional.empty()
+                    : Optional.of(new Place(partition, offset, keyStart, keyLength, Layout.lastResetIn(in)));
+        } catch (BufferUnderflowException | IllegalArgumentException notOne) {
+            return Optional.empty();
+        }
     }
 
     /** The context of a real call for a record of a Kafka topic. */
@@ -51,7 +64,10 @@ public record SentRecord(
         SentRecord sentRecord(int call);
     }
 
-    /** The fixed fields, the key, the value, and each header's name and bytes. An array follows its length, which is -1 for null. */
+    /**
+     * The fixed fields, the key, the value, and each header's name and bytes. An array follows its length, which is -1 for null. The last reset
+     * comes last if there was one, where earlier releases do not look.
+     */
     private static final class Layout implements Codec<SentRecord> {
         private static final int ABSENT = -1;
         private static final int FIXED_BYTES = 3 * Integer.BYTES + 2 * Long.BYTES;
@@ -65,7 +81,7 @@ public record SentRecord(
                 arrays.add(header.name().getBytes(StandardCharsets.UTF_8));
                 arrays.add(header.bytes());
             }
-            int bytes = FIXED_BYTES;
+            int bytes = FIXED_BYTES + (record.lastReset == 0 ? 0 : Long.BYTES);
             for (byte[] array : arrays) {
                 bytes += Integer.BYTES + (array == null ? 0 : array.length);
             }
@@ -81,7 +97,7 @@ public record SentRecord(
                     out.put(array);
                 }
             }
-            return out.array();
+            return (record.lastReset == 0 ? out : out.putLong(record.lastReset)).array();
         }
 
         @Override
@@ -117,7 +133,19 @@ public record SentRecord(
                     count == ABSENT ? Optional.empty() : Optional.of(headers),
                     key,
                     value,
-                    call);
+                    call,
+                    lastResetIn(in));
+        }
+
+        private static long lastResetIn(ByteBuffer in) {
+            return in.remaining() < Long.BYTES ? 0 : in.getLong();
+        }
+
+        /** Passes one array, and returns its length. */
+        private static int skip(ByteBuffer in) {
+            int length = in.getInt();
+            in.position(in.position() + Math.max(0, length));
+            return length;
         }
 
         private static byte @Nullable [] next(ByteBuffer in) {

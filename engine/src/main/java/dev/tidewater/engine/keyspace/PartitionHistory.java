@@ -2,6 +2,7 @@ package dev.tidewater.engine.keyspace;
 
 import dev.tidewater.api.Partitioner;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -30,6 +31,13 @@ public final class PartitionHistory {
 
     /** By generation. */
     private final int[] counts;
+
+    /**
+     * One source of one home, whose records keep their order on the way through a range.
+     *
+     * @param number is the home's for its own partition, and stays as it is through later growths
+     */
+    public record Lane(Source source, int number) {}
 
     public PartitionHistory(int homes, List<Growth> growths) {
         this.growths = growths;
@@ -134,6 +142,15 @@ public final class PartitionHistory {
             }
         }
         return false;
+    }
+
+    /** The way that a key's records take, if their producer goes by the latest number. */
+    public Lane laneOf(Partitioner partitioner, byte[] bytes, int offset, int length) {
+        int hash = Keys.hashBy(partitioner, bytes, offset, length);
+        int partition = Integer.remainderUnsigned(hash, partitions());
+        int generation = generationOf(hash, partition, growths.size());
+        int place = generation == 0 ? 0 : Arrays.stream(counts, 0, generation).sum() + partition;
+        return new Lane(new Source(generation, partition), place * homes() + Integer.remainderUnsigned(hash, homes()));
     }
 
     boolean places(int generation, int hash, int partition) {

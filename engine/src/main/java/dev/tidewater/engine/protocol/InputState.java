@@ -118,6 +118,15 @@ public record InputState(
                 .anyMatch(reset -> reset.partition() == partition && epoch.compareTo(reset.firstEpoch()) < 0);
     }
 
+    /** Names a partition's latest reset, or is 0 if it has had none. */
+    public long lastResetOf(int partition) {
+        long last = 0;
+        for (Reset reset : resets) {
+            last = reset.partition == partition ? reset.firstEpoch.number() : last;
+        }
+        return last;
+    }
+
     public InputState withUnread(List<Position> positions) {
         return edited(copy -> copy.unread = List.copyOf(positions));
     }

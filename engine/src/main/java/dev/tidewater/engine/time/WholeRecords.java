@@ -36,7 +36,7 @@ public final class WholeRecords {
     }
 
     /** The record must have a key. */
-    public static SentRecord asSent(Partition partition, Records records, int index, int call) {
+    public static SentRecord asSent(Partition partition, Records records, int index, int call, long lastReset) {
         long offset = records.offsets()[index];
         int key = records.keyStarts()[index];
         int value = records.valueStarts()[index];
@@ -48,7 +48,8 @@ public final class WholeRecords {
                 OutputRecords.headersOf(records, index, OutputRecords.MAX_INPUT_HEADERS),
                 Arrays.copyOfRange(records.data(), key, key + records.keyLengths()[index]),
                 valueLength < 0 ? null : Arrays.copyOfRange(records.data(), value, value + valueLength),
-                call);
+                call,
+                lastReset);
     }
 
     /** A null value is left to the codec here, as in any output. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.BroadcastTable;
+import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
@@ -31,9 +32,10 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A read of a re-keyed stage names an offset of the topic that its senders write. The job counts, and half the keys are sent in capitals. */
+/** A read names an offset of the topic that its senders write, even in a re-keyed stage. The job counts, and half the keys are sent in capitals. */
 class SentOffsetsTest {
     private static final ValueSpec<Long> COUNT = new ValueSpec<>("count", Codecs.LONG);
     private static final int PARTITIONS = 3;
@@ -121,22 +123,86 @@ class SentOffsetsTest {
         assertThat(job.readAll()).extracting(Seen::offset).containsOnly(SentOffsets.UNKNOWN);
     }
 
+    @Test
+    void alsoIfTheStageIsThenFarBehindItsFront() {
+        Counts job = new Counts(4, stage -> stage);
+        job.sendAndRead(100);
+        job.pass(1);
+        Runnable release = job.cluster.kafka().takeOffline(job.internalTopic());
+        KEYS.forEach(job::sendOne);
+        job.pass(3);
+
+        job.cluster.kafka().recreate(StagedCounts.INPUT, PARTITIONS);
+        job.pass(30);
+        RemedyAnswer answer = job.order(new Remedy.ResetInput(KeyLayout.frontOf(StagedCounts.INPUT), true, List.of()));
+        assertThat(answer.kind()).as(answer.text()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        release.run();
+        job.pass(30);
+
+        assertThat(job.readAll()).extracting(Seen::offset).containsOnly(SentOffsets.UNKNOWN);
+        KEYS.forEach(job::sendOne);
+        job.pass(3);
+        assertThat(job.readAll()).allSatisfy(seen -> assertThat(seen.offset()).isBetween(1L, (long) KEYS.size()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 6", "true, 4", "false, 6", "false, 4"})
+    void anAnswerNamesTheKeysNewPartitionOnceTheTopicHasGrown(boolean isRekeyed, int partitions) {
+        Counts job = new Counts(isRekeyed ? Spellings.ANY_CASE : Codecs.STRING, 4, stage -> stage);
+        job.sendAndRead(100);
+        job.pass(1);
+        job.assertExact(50);
+
+        job.growTo(partitions);
+        job.sendAndRead(200);
+        job.rescale(5);
+        job.sendAndRead(400);
+        job.pass(10);
+
+        job.assertExact(400);
+        job.assertEveryKeyHasPassedItsLastRecord();
+    }
+
     private static final class Counts extends StagedResults {
         private final Map<String, List<Long>> offsets = new HashMap<>();
         private final List<Seen> seen = new ArrayList<>();
+        private final Map<String, Integer> countsAtGrowth = new HashMap<>();
+        private final boolean isRekeyed;
+        private int partitions = PARTITIONS;
         private int sent;
 
         Counts(int level, UnaryOperator<Stage.Builder<String, String>> change) {
-            super(change.apply(Job.reading(INPUT, Spellings.ANY_CASE, TEXT))
+            this(Spellings.ANY_CASE, level, change);
+        }
+
+        Counts(Codec<String> keys, int level, UnaryOperator<Stage.Builder<String, String>> change) {
+            super(change.apply(Job.reading(INPUT, keys, TEXT))
                     .keeping(COUNT)
                     .answering((_, state) -> TEXT.encode("" + state.state(COUNT).orElse(0L)))
                     .process((_, _, context) ->
                             context.state(COUNT).set(context.state(COUNT).orElse(0L) + 1)));
+            isRekeyed = keys.hasSeveralSpellings();
             cluster.kafka().grow(INPUT, PARTITIONS);
             cluster.pinFeatureLevel(level);
             startOneWorker();
             cluster.ensureWorkers(6);
             pass(15);
+        }
+
+        String internalTopic() {
+            return operator.status().orElseThrow().stages().getLast().topic();
+        }
+
+        /** From here on it checks only what is sent and read afterwards. */
+        void growTo(int count) {
+            order(new Remedy.FollowInput(isRekeyed ? KeyLayout.frontOf(INPUT) : INPUT, List.of(count)));
+            cluster.kafka().grow(INPUT, count);
+            pass(30);
+            KEYS.stream()
+                    .filter(key -> scenario.partitionOf(key, count) != scenario.partitionOf(key, PARTITIONS))
+                    .forEach(key -> countsAtGrowth.put(key, offsets.remove(key).size()));
+            partitions = count;
+            seen.clear();
         }
 
         void rescale(int workers) {
@@ -183,14 +249,15 @@ class SentOffsetsTest {
         }
 
         private void assertExact(Seen answer) {
-            assertThat(answer.partition()).isEqualTo(scenario.partitionOf(answer.key(), PARTITIONS));
-            assertThat(offsets.get(answer.key()).stream().filter(offset -> offset < answer.offset()))
+            assertThat(answer.partition()).isEqualTo(scenario.partitionOf(answer.key(), partitions));
+            assertThat(offsets.getOrDefault(answer.key(), List.of()).stream()
+                            .filter(offset -> offset < answer.offset()))
                     .as("%s", answer)
-                    .hasSize((int) answer.count());
+                    .hasSize((int) answer.count() - countsAtGrowth.getOrDefault(answer.key(), 0));
         }
 
         private void read(String key, boolean allowStale, List<Seen> answers) {
-            byte[] stored = TEXT.encode(key.toLowerCase(Locale.ROOT));
+            byte[] stored = TEXT.encode(isRekeyed ? key.toLowerCase(Locale.ROOT) : key);
             Request.Read read = new Request.Read(INPUT, stored, Optional.empty(), allowStale).speltAs(TEXT.encode(key));
             operator.client().read(read, result -> {
                 if (result instanceof Result.Ok<ReadAnswer>(ReadAnswer answer)) {

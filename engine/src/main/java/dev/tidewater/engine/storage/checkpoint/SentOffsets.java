@@ -23,7 +23,10 @@ public record SentOffsets(
     /** Every range may hear from every partition, so what a job stores must not be left to grow with the square of their number. */
     private static final int MAX_STORED = 64;
 
-    /** @param offset the one after the last record that has come from that partition */
+    /**
+     * @param partition or the number of a {@link dev.tidewater.engine.keyspace.PartitionHistory.Lane}, once the topic has grown
+     * @param offset the one after the last record that has come from there
+     */
     public record End(
             @Field(1483) int partition, @Field(1484) long offset) {}
 

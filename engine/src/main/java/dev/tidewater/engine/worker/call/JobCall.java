@@ -40,6 +40,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.JobFailure;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.protocol.Feature;
@@ -125,6 +126,7 @@ public final class JobCall<K, V>
 
     private final Stage<K, V> stage;
     private final JobTopology layout;
+    private final Supplier<JobTopology> latestLayout;
     private final StageIds partitionIds;
     private final boolean hasEventTime;
 
@@ -219,6 +221,7 @@ public final class JobCall<K, V>
                         && offset < versionLoads.historyEndOf(partition)
                         && features.has(Feature.ERASED_HISTORY));
         this.layout = layout;
+        this.latestLayout = joins::layout;
         this.clock = clock;
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
         this.code = new TableRetries(lookups, this::attempt, () -> hasServiceFailed, parking::isAbandoned)::run;
@@ -552,7 +555,14 @@ public final class JobCall<K, V>
 
     @Override
     public SentRecord sentRecord(int call) {
-        return WholeRecords.asSent(layout.locate(partition), Objects.requireNonNull(records), index, call);
+        Partition source = layout.locate(partition);
+        long lastReset = latestLayout
+                .get()
+                .inputs()
+                .get(layout.stageOf(partition))
+                .state()
+                .lastResetOf(source.index());
+        return WholeRecords.asSent(source, Objects.requireNonNull(records), index, call, lastReset);
     }
 
     /** The exact limit is checked at the end. This only stops a call before it fills the heap. */

@@ -205,6 +205,11 @@ public final class Joins {
                 input.topic(), input.state(), topology.locate(partition).index());
     }
 
+    /** The latest that this term has been told. */
+    public JobTopology layout() {
+        return topology;
+    }
+
     /** A time of day after which all that a range has yet to process reached Kafka. Only one that reads an input can know of one. */
     public OptionalLong unreadSinceMillis(@Nullable InputProgress range) {
         long millis = range instanceof ConfirmedEnds ends ? ends.reachedMillis() : WatermarkRule.NONE;

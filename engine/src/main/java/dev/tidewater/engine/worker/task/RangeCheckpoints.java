@@ -1,8 +1,13 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Stage;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.PartitionHistory;
+import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -40,6 +45,9 @@ public final class RangeCheckpoints {
     private final TableGate tables;
     private final UndeclaredStates.OfRange undeclared;
     private final boolean isBetweenStages;
+    private final Partitioner partitioner;
+    private final PartitionHistory history;
+    private final int homeIndex;
     private final StoredPosition stored = new StoredPosition();
 
     /** The nonces of the skips of timers since the last commit was sealed. */
@@ -70,8 +78,13 @@ public final class RangeCheckpoints {
         this.changes = changes;
         this.tables = tables;
         this.undeclared = undeclared;
-        this.isBetweenStages =
-                taskContext.stages().of(start.range().partition()).stage().isInternal();
+        int partition = start.range().partition();
+        Stage<?, ?> stage = taskContext.stages().of(partition).stage();
+        JobTopology layout = taskContext.inputs().layout();
+        this.isBetweenStages = stage.isInternal();
+        this.partitioner = stage.partitioner();
+        this.history = layout.inputs().get(layout.stageOf(partition)).history().asOf(start.epoch());
+        this.homeIndex = layout.ids().indexOf(partition);
         this.sealed = start;
         this.counted = start;
         this.sealedWatermark = start.watermark();
@@ -135,8 +148,7 @@ public final class RangeCheckpoints {
      * @param asSent the key as a sender would write it
      */
     public ReadAnswer answer(Optional<byte[]> view, KeyHandle key, byte[] asSent, boolean countedOnly) {
-        long offset = countedOnly ? counted.offsetOf(key.hash()) : offsetOf(key.hash());
-        ReadAnswer answer = new ReadAnswer(view, sealed.epoch(), offset);
+        ReadAnswer answer = answerAt(countedOnly ? counted : reached(), view, key.bytes());
         return sent == null ? answer : sent.label(answer, key, asSent, countedOnly);
     }
 
@@ -145,8 +157,20 @@ public final class RangeCheckpoints {
         Checkpoint commit = sealed;
         BiFunction<ReadAnswer, byte[], ReadAnswer> labels =
                 sent == null ? (answer, _) -> answer : sent.labelsAt(commit);
-        return (key, cells) ->
-                labels.apply(new ReadAnswer(Optional.of(cells), commit.epoch(), commit.offsetOf(Keys.hash(key))), key);
+        return (key, cells) -> labels.apply(answerAt(commit, Optional.of(cells), key), key);
+    }
+
+    /** It names the partition to which a sender would write the key now, which need not be its home once the topic has grown. */
+    private ReadAnswer answerAt(Checkpoint point, Optional<byte[]> view, byte[] key) {
+        int hash = Keys.hash(key);
+        ReadAnswer answer = new ReadAnswer(view, point.epoch(), point.offsetOf(hash));
+        if (isBetweenStages || partitioner == Partitioner.NONE) {
+            return answer;
+        }
+        Source latest = history.laneOf(partitioner, key, 0, key.length).source();
+        return point.added().stream().map(AddedSource::source).anyMatch(latest::equals)
+                ? answer.at(latest.partition(), point.in(latest).offsetOf(hash))
+                : answer.at(homeIndex, answer.offset());
     }
 
     /** The next offset of the range's own input for one key, sealed or not. */

@@ -1,12 +1,16 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.spi.SentRecord;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.PartitionHistory;
+import dev.tidewater.engine.keyspace.PartitionHistory.Lane;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
@@ -14,8 +18,9 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.SentOffsets;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.worker.state.KeyHandle;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -26,16 +31,34 @@ import org.jspecify.annotations.Nullable;
  * those of the internal topic with anything. See {@link SentOffsets}.
  */
 final class SentPosition {
+    /**
+     * The senders' topic, as one layout has it.
+     *
+     * @param reading a reset may take the topic's offsets back, and so may a start from a savepoint
+     */
+    private record Front(JobTopology layout, InputState state, PartitionHistory history, long reading) {
+        static Front in(JobTopology layout, int stage) {
+            JobTopology.Input input = layout.inputs().get(stage);
+            long lastReset = input.state().resets().stream()
+                    .mapToLong(reset -> reset.firstEpoch().number())
+                    .max()
+                    .orElse(0);
+            long reading = (lastReset << Integer.SIZE)
+                    | Integer.toUnsignedLong(layout.instance().hashCode());
+            return new Front(layout, input.state(), input.history(), reading);
+        }
+    }
+
     private final TaskContext taskContext;
     private final Slice slice;
     private final int frontNumber;
-    private final Stage<?, ?> front;
+    private final Partitioner partitioner;
     private final Predicate<KeyHandle> mayHoldRecordsOf;
 
-    /** By partition, for those that are set in {@link #unsealed}. */
-    private final long[] ends;
+    /** By the numbers of their lanes. */
+    private final Map<Integer, Long> unsealed = new HashMap<>();
 
-    private final BitSet unsealed = new BitSet();
+    private Front front;
 
     /** Unlike a checkpoint's, these are whole at any feature level. */
     private List<SentOffsets> sealed;
@@ -48,9 +71,13 @@ final class SentPosition {
         this.taskContext = taskContext;
         this.slice = start.range().slice();
         this.frontNumber = frontNumber;
-        this.front = taskContext.stages().of(layout.partitionOf(frontNumber, 0)).stage();
+        this.partitioner = taskContext
+                .stages()
+                .of(layout.partitionOf(frontNumber, 0))
+                .stage()
+                .partitioner();
         this.mayHoldRecordsOf = holds;
-        this.ends = new long[layout.inputs().get(frontNumber).partitions()];
+        this.front = Front.in(taskContext.inputs().layout(), frontNumber);
         this.sealed = start.source().sentOffsets();
         this.counted = sealed;
     }
@@ -65,30 +92,35 @@ final class SentPosition {
         return new SentPosition(taskContext, start, front, key -> timers != null && timers.mayHoldRecordsOf(key));
     }
 
-    /** For each record that leaves the input. As on the topic itself, only those in the partition of their key's range count. */
+    /** For each record that leaves the input. Only those count that lie where a sender would write their key now, and were read since the last reset. */
     void onPassed(Records records, int index) {
         int header = Envelope.headerBytes(records, index);
         SentRecord.Place place = SentRecord.placeIn(
                         records.data(), records.valueStarts()[index] + header, records.valueLengths()[index] - header)
                 .orElse(null);
-        if (header > 0
-                && place != null
-                && place.partition() == partitionOf(records.data(), place.keyStart(), place.keyLength())) {
-            ends[place.partition()] = place.offset() + 1;
-            unsealed.set(place.partition());
+        if (header == 0 || place == null) {
+            return;
+        }
+        followLayout();
+        Lane lane = front.history.laneOf(partitioner, records.data(), place.keyStart(), place.keyLength());
+        if (place.partition() == lane.source().partition()
+                && place.lastReset() == front.state.lastResetOf(place.partition())) {
+            unsealed.put(lane.number(), place.offset() + 1);
         }
     }
 
     /** What a commit is to store. */
     Optional<SentOffsets> seal(boolean hasLeads) {
+        followLayout();
         if (unsealed.isEmpty()) {
             return Optional.empty();
         }
         SentOffsets news = new SentOffsets(
                 slice,
-                reading(),
-                unsealed.stream()
-                        .mapToObj(partition -> new SentOffsets.End(partition, ends[partition]))
+                front.reading,
+                unsealed.keySet().stream()
+                        .sorted()
+                        .map(lane -> new SentOffsets.End(lane, unsealed.get(lane)))
                         .toList());
         unsealed.clear();
         List<SentOffsets> all = news.addedTo(sealed, hasLeads);
@@ -101,12 +133,13 @@ final class SentPosition {
 
     /** See {@link RangeCheckpoints#answer}. A record that waits for its turn has passed, and yet is not in its key's state. */
     ReadAnswer label(ReadAnswer answer, KeyHandle key, byte[] asSent, boolean countedOnly) {
-        int partition = partitionOf(asSent, 0, asSent.length);
-        long offset = SentOffsets.offsetIn(countedOnly ? counted : sealed, reading(), key.hash(), partition);
-        if (!countedOnly && unsealed.get(partition)) {
-            offset = Math.max(offset, ends[partition]);
+        followLayout();
+        Lane lane = front.history.laneOf(partitioner, asSent, 0, asSent.length);
+        long offset = SentOffsets.offsetIn(countedOnly ? counted : sealed, front.reading, key.hash(), lane.number());
+        if (!countedOnly) {
+            offset = Math.max(offset, unsealed.getOrDefault(lane.number(), offset));
         }
-        return answer.at(partition, mayHoldRecordsOf.test(key) ? SentOffsets.UNKNOWN : offset);
+        return answer.at(lane.source().partition(), mayHoldRecordsOf.test(key) ? SentOffsets.UNKNOWN : offset);
     }
 
     /** The same for any key, as of a commit that has just been sealed. The function is thread-safe. */
@@ -114,25 +147,24 @@ final class SentPosition {
         boolean mayHoldRecords =
                 commit.broadcastPast().filter(BroadcastPast::mayHoldRecords).isPresent();
         List<SentOffsets> known = mayHoldRecords ? List.of() : sealed;
-        long reading = reading();
+        followLayout();
+        Front now = front;
         return (answer, key) -> {
-            int partition = partitionOf(key, 0, key.length);
-            return answer.at(partition, SentOffsets.offsetIn(known, reading, Keys.hash(key), partition));
+            Lane lane = now.history.laneOf(partitioner, key, 0, key.length);
+            return answer.at(
+                    lane.source().partition(), SentOffsets.offsetIn(known, now.reading, Keys.hash(key), lane.number()));
         };
     }
 
-    private int partitionOf(byte[] bytes, int start, int length) {
-        return Keys.partition(front.partitioner(), bytes, start, length, ends.length);
-    }
-
-    /** A reset may take the topic's offsets back, and so may a start from a savepoint. */
-    private long reading() {
+    @SuppressWarnings("ReferenceEquality") // It is asked for every record, and a layout is replaced whole.
+    private void followLayout() {
         JobTopology layout = taskContext.inputs().layout();
-        long lastReset = layout.inputs().get(frontNumber).state().resets().stream()
-                .mapToLong(reset -> reset.firstEpoch().number())
-                .max()
-                .orElse(0);
-        return (lastReset << Integer.SIZE)
-                | Integer.toUnsignedLong(layout.instance().hashCode());
+        if (layout != front.layout) {
+            long reading = front.reading;
+            front = Front.in(layout, frontNumber);
+            if (front.reading != reading) {
+                unsealed.clear();
+            }
+        }
     }
 }
