@@ -126,26 +126,49 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
     @Override
     public long timeOf(Either<V, Boolean> either, Context context) {
         return isOldHistory(either, context)
-                ? context.timers().watermarkMillis() + 1
+                ? Math.max(context.timers().watermarkMillis() + 1, context.timestampMillis())
                 : LateChanges.timeOf(either, context);
     }
 
     /**
-     * Whether it is a change from before the erasure was added, and the operator is past its time. All those count just after the watermark,
+     * Whether it is a change from before the erasure was added, and the operator or its table is past its time. All those count just after the higher watermark,
      * which waits for them, and only a key's last says whether it stands deleted.
      */
     private static boolean isOldHistory(Either<?, Boolean> either, Context context) {
         return either instanceof Either.Right
+                && SourceMark.of(context)
+                        .filter(SourceMark::isHistory)
+                        .filter(mark -> mark.metMillis() == SourceMark.LATE_HISTORY
+                                || context.timers().isLate(context.timestampMillis() - 1))
+                        .isPresent();
+    }
+
+    /**
+     * Whether it is a change from before the erasure was added, to a key that has state from before the operator had a watermark. Nothing says
+     * how old that state is, so a row that follows a deletion must save it. The watermark waits for all such changes.
+     */
+    private boolean meetsUndatedState(Context context) {
+        return context.timers().watermarkMillis() == Long.MIN_VALUE
                 && SourceMark.of(context).filter(SourceMark::isHistory).isPresent()
-                && context.timers().isLate(context.timestampMillis() - 1);
+                && erased.stream().anyMatch(state -> hasAny(state, context));
+    }
+
+    private static boolean hasAny(StateSpec state, Context context) {
+        if (state instanceof ValueSpec<?> value) {
+            return context.state(value).get() != null;
+        }
+        return state instanceof MapSpec<?, ?> map
+                ? context.state(map).scan().first().isPresent()
+                : context.state((ListSpec<?>) state).size() > 0;
     }
 
     @Override
     public void hold(K key, Either<V, Boolean> either, TimeOrder<K, Either<V, Boolean>> order, Context context) {
         if (isOldHistory(either, context)) {
-            order.dropAt(timeOf(either, context), held -> held instanceof Either.Right, context);
+            long millis = timeOf(either, context);
+            order.dropWithin(millis, millis, held -> held instanceof Either.Right, context);
             if (either.equals(new Either.Right<V, Boolean>(true))) {
-                order.hold(either, timeOf(either, context), context);
+                order.hold(either, millis, context);
             }
             return;
         }
@@ -154,6 +177,8 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
                     (erasure, millis, vacated) -> order.hold(erasure, millis, context);
             if (change.value()) {
                 order.changes().hold(either, timeOf(either, context), placer, either, context);
+            } else if (meetsUndatedState(context)) {
+                order.dropWithin(Long.MIN_VALUE, Long.MAX_VALUE - 1, held -> held instanceof Either.Right, context);
             } else {
                 order.changes().pullAhead(timeOf(either, context), placer, context);
             }

@@ -184,9 +184,9 @@ final class TimeOrder<K, V> implements Operator<K, V> {
         return value;
     }
 
-    /** The instant must be after the watermark. */
-    void dropAt(long millis, Predicate<V> isDropped, Context context) {
-        context.state(waiting).entries(Position.firstOf(millis), Position.firstOf(millis + 1)).stream()
+    /** Both instants count, and none between them may have begun to be released. */
+    void dropWithin(long firstMillis, long lastMillis, Predicate<V> isDropped, Context context) {
+        context.state(waiting).entries(Position.firstOf(firstMillis), Position.firstOf(lastMillis + 1)).stream()
                 .filter(entry -> isDropped.test(entry.getValue()))
                 .forEach(entry -> drop(entry.getKey(), context));
     }

@@ -22,6 +22,9 @@ public record SourceMark(int generation, long offset, long metMillis, int origin
     /** In place of the watermark, for a change that its table had before the job began to read it. Only a job with an erasure has such marks. */
     public static final long HISTORY = ON_TIME + 1;
 
+    /** The same for one that was late there, and so has lost its own time. */
+    public static final long LATE_HISTORY = ON_TIME + 2;
+
     public static final long UNKNOWN_PARTITION = -1;
 
     /** Without a partition. */
@@ -119,6 +122,6 @@ public record SourceMark(int generation, long offset, long metMillis, int origin
     }
 
     public boolean isHistory() {
-        return metMillis == HISTORY;
+        return metMillis == HISTORY || metMillis == LATE_HISTORY;
     }
 }

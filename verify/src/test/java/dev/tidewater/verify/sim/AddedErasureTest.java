@@ -16,10 +16,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A running count gains an erasure by a table of customers, which has long had its history. */
 class AddedErasureTest {
-    private final StagedChange staged = new StagedChange(job(false), job(true));
+    private StagedChange staged = new StagedChange(job(false, true), job(true, true));
 
     @Test
     void aCustomersCountGoesOn() {
@@ -48,13 +50,28 @@ class AddedErasureTest {
         assertThat(countsOfAnnAroundTheChange()).containsExactly("1", "1");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 2", "false, 1"})
+    void theSameHoldsIfTheCountHadNoEventTime(boolean signsUpAgain, String count) {
+        staged = new StagedChange(job(false, false), job(true, true));
+        staged.send("customers", "ann", "signed up");
+        pass(1);
+        staged.send("customers", "ann", null);
+        pass(1);
+        if (signsUpAgain) {
+            staged.send("customers", "ann", "signed up again");
+        }
+
+        assertThat(countsOfAnnAroundTheChange()).containsExactly("1", count);
+    }
+
     private List<String> countsOfAnnAroundTheChange() {
         staged.start(1);
         pass(10);
         staged.send("uses", "a meter", "ann");
         moveTime();
 
-        staged.offer(job(true), List.of(), InputStarts.NONE, List.of("new"));
+        staged.offer(job(true, true), List.of(), InputStarts.NONE, List.of("new"));
         staged.completeChange();
         moveTime();
         staged.send("uses", "a meter", "ann");
@@ -79,10 +96,11 @@ class AddedErasureTest {
         staged.world.timeline().runFor(seconds * Timeline.SECONDS);
     }
 
-    private static Job job(boolean erases) {
+    private static Job job(boolean erases, boolean hasEventTime) {
         Pipeline pipeline = new Pipeline();
-        KeyedFlow<String, String> uses =
-                pipeline.from(timed("uses")).keyBy(customer -> customer, Codecs.STRING, Codecs.STRING);
+        KeyedFlow<String, String> uses = pipeline.from(
+                        hasEventTime ? timed("uses") : Job.reading("uses", Codecs.STRING, Codecs.STRING))
+                .keyBy(customer -> customer, Codecs.STRING, Codecs.STRING);
         (erases ? uses.erasedBy(pipeline.table(timed("customers"))) : uses)
                 .aggregate("count", Aggregate.count())
                 .toRecords(StagedChange.BILLS, (customer, count) -> OutputRecord.of(customer, customer + " " + count));

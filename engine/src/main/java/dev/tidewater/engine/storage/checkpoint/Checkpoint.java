@@ -179,7 +179,7 @@ public record Checkpoint(
     }
 
     /** No key's watermark is above this, and in each source some key has come this far. */
-    long highestWatermark() {
+    public long highestWatermark() {
         return added.stream()
                 .map(each -> each.position().watermarkAt(Long.MAX_VALUE))
                 .reduce(source.watermarkAt(Long.MAX_VALUE), Math::min);

@@ -88,7 +88,7 @@ final class SourceMarker {
         if (isHistory != null
                 && isHistory.test(records.offsets()[index])
                 && (!countsLater || place.generation() == 0)) {
-            return markAt(place, SourceMark.HISTORY, records, index);
+            return markAt(place, lateMillis.isPresent() ? SourceMark.LATE_HISTORY : SourceMark.HISTORY, records, index);
         }
         return markAt(place, countsLater ? place.watermark().millis() : SourceMark.ON_TIME, records, index);
     }
