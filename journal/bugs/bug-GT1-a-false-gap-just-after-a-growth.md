@@ -1,14 +1,19 @@
 # GT1. Just after a growth, a range can take a watched time for a gap
 
-**Open.** Wrong answer, while the job is healthy. The log names the gap.
+**Fixed.** It gave a wrong answer, while the job was healthy.
 
-## How it shows
-In the simulator, a quiet input grows, and a sender whose clock is 0.3 s slow sends its first events. At one of 26 moments, one of them goes by its timestamp and misses an acknowledged change of a broadcast table. Controllers run throughout. d566e0a1f passes at all 26, but so did 76c0b153a at this one, so the race may be older than both.
+## How it showed
+In the simulator, a quiet input grows, and a sender whose clock is 0.3 s slow sends its first events. At one of 26 moments, one of them went by its timestamp and missed an acknowledged change of a broadcast table. Controllers ran throughout.
 
 ## Cause
-It is not traced. The range's gap reaches back to the last tick before the quiet time, as in [TZ21](bug-TZ21-a-tick-that-is-yet-to-come.md). A controller writes the last tick that lacks a record together with the first that has it, and the two can change places. `TickWindow.mayStillCome` waits only while no tick has the record, which would explain it.
+A controller does not write quiet ends again, so it writes the last tick that lacks a record together with the first that has it. The two appends changed places. A trace showed the range reading the writer's ticks 351 and 653, with 30 s between them, and 652 came 8 ms later. The fix of [TZ21](bug-TZ21-a-tick-that-is-yet-to-come.md) waits only while no tick has the record.
 
-To wait in every gap would cost each batch of a backlog 0.4 s. A cure should wait only if the first tick with the record is itself that young, or write the two in order.
+## Fix
+`TickWriter` sends nothing more until Kafka has answered for the last tick of a quiet series.
+
+The range could instead have waited while the first tick with the record is young. But that needs a guess at how late an append can be. And two ticks that change places across the end of a page would hide the earlier one from every later search too.
+
+**Cost.** The first tick after a quiet time comes one round trip later.
 
 ## Test
-`LookupsAfterAGrowthTest.norDoesItAMillisecondBeforeTheLastOfThosePhases` is expected to fail.
+`LookupsAfterAGrowthTest.norDoesItIfTheLastQuietTickIsSlowOnItsWay` holds that append up, and has a planted bug. The moment that first showed it is a case of the test before.

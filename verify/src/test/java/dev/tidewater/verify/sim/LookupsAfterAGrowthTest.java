@@ -10,12 +10,13 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.ProcessFunction;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.time.ticks.Tick;
+import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.time.Duration;
@@ -254,21 +255,28 @@ class LookupsAfterAGrowthTest {
 
     /** The ends have been quiet, so the last tick is old. The range reads the new partition's first record before the next one is written. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 25, 50, 76})
+    @ValueSource(ints = {0, 25, 50, 75, 76})
     void aSlowSendersFirstEventAfterAGrowthMissesNoChange(int phaseMillis) {
-        assertThat(firstEventsOfASlowSender(phaseMillis)).hasSize(4).containsOnly(7 * PER_ROUND + 2);
+        assertThat(firstEventsOfASlowSender(new Staged(false), phaseMillis))
+                .hasSize(4)
+                .containsOnly(7 * PER_ROUND + 2);
     }
 
-    @Test
-    void norDoesItAMillisecondBeforeTheLastOfThosePhases() {
-        List<Long> results = firstEventsOfASlowSender(75);
-
-        assertThat(results).hasSize(4);
-        KnownBug.expectFailure("GT1", "7001L", () -> assertThat(results).containsOnly(7 * PER_ROUND + 2));
-    }
-
-    private static List<Long> firstEventsOfASlowSender(int phaseMillis) {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 25, 50, 75})
+    void norDoesItIfTheLastQuietTickIsSlowOnItsWay(int phaseMillis) {
         Staged job = new Staged(false);
+        Partition old = new Partition(StagedCounts.INPUT, 0);
+        job.cluster.kafka().stalls().holdAppends((partition, record) -> {
+            boolean isQuietTick = partition.topic().equals(Cluster.TOPICS.ticks())
+                    && Tick.FORMAT.decode(record).lacks(old, 0, 0);
+            return isQuietTick ? 150 * Timeline.MILLIS : 0;
+        });
+
+        assertThat(firstEventsOfASlowSender(job, phaseMillis)).hasSize(4).containsOnly(7 * PER_ROUND + 2);
+    }
+
+    private static List<Long> firstEventsOfASlowSender(Staged job, int phaseMillis) {
         job.world.timeline().runFor(phaseMillis * Timeline.MILLIS);
         job.cluster.kafka().grow(StagedCounts.INPUT, 4);
         job.produce(StagedJoin.ROWS, 2, 0);

@@ -3,6 +3,8 @@ package dev.tidewater.engine.time.ticks;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * The second shows that later records arrived after all that the first had, even if the last is never written.
  *
  * <p>It sends no tick twice, since one that came much later would be in the way of a search. A lost tick only widens a window.
+ *
+ * <p>Appends that are in flight together can change places, so no tick is sent until Kafka has answered for the last of a series. A range that found
+ * a later tick without that one would take the whole quiet time for a gap.
  */
 public final class TickWriter {
     private static final int MAX_APPENDS_IN_FLIGHT = 16;
@@ -19,11 +24,19 @@ public final class TickWriter {
     /** Appends have failed since a time. */
     public record Trouble(long sinceNanos, String detail) {}
 
+    private record Due(Tick tick, boolean endsASeries) {}
+
     private final Ports ports;
     private final Partition log;
     private @Nullable Tick last;
     private int repeats;
+
+    /** With those that wait to be sent. */
     private int inFlight;
+
+    private final Deque<Due> queue = new ArrayDeque<>();
+    private boolean isEndInFlight;
+
     private Optional<Trouble> trouble = Optional.empty();
 
     public TickWriter(Ports ports, Partition log) {
@@ -34,13 +47,13 @@ public final class TickWriter {
     void write(Tick tick) {
         boolean isRepeat = last != null && tick.hasSameEnds(last);
         if (!isRepeat && last != null && repeats > 1) {
-            append(last);
+            append(new Due(last, true));
         }
         // While appends fail, the series begins again with each tick.
         repeats = isRepeat && trouble.isEmpty() ? Math.min(repeats + 1, 2) : 0;
         last = tick;
         if (repeats <= 1) {
-            append(tick);
+            append(new Due(tick, false));
         }
     }
 
@@ -56,19 +69,30 @@ public final class TickWriter {
         return trouble;
     }
 
-    private void append(Tick tick) {
+    private void append(Due due) {
         if (inFlight == MAX_APPENDS_IN_FLIGHT) {
             onFailure("its leader is slow to answer");
             return;
         }
         inFlight++;
-        ports.log().append(log, Tick.FORMAT.encode(tick), result -> {
-            inFlight--;
-            switch (result) {
-                case Result.Ok<Long> _ -> trouble = Optional.empty();
-                case Result.Failed<Long> failed -> onFailure(failed.detail());
-            }
-        });
+        queue.add(due);
+        sendQueued();
+    }
+
+    private void sendQueued() {
+        while (!isEndInFlight && !queue.isEmpty()) {
+            Due due = queue.removeFirst();
+            isEndInFlight = due.endsASeries();
+            ports.log().append(log, Tick.FORMAT.encode(due.tick()), result -> {
+                inFlight--;
+                isEndInFlight &= !due.endsASeries();
+                switch (result) {
+                    case Result.Ok<Long> _ -> trouble = Optional.empty();
+                    case Result.Failed<Long> failed -> onFailure(failed.detail());
+                }
+                sendQueued();
+            });
+        }
     }
 
     private void onFailure(String detail) {
