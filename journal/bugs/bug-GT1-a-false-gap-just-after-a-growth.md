@@ -17,3 +17,5 @@ The range could instead have waited while the first tick with the record is youn
 
 ## Test
 `LookupsAfterAGrowthTest.norDoesItIfTheLastQuietTickIsSlowOnItsWay` holds that append up, and has a planted bug. The moment that first showed it is a case of the test before.
+
+The fix redrew `GapsInTheTicksTest.alsoIfItIsFarAway`, which then failed. At 110 ms, two controllers' rounds can leave a window of 996 ms, whose record sees the window's end, as the guarantees say. The test had passed by the luck of its phases. It now has 130 ms, at which every window is wide, and a second test holds 110 ms to the stated second.

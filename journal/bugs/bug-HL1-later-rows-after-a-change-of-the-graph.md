@@ -1,11 +1,21 @@
 # HL1. A change of the graph can give a blocked partition's backlog later broadcast rows
 
-**Open.** It is what remains of the cost of the fix of [OP2](bug-OP2-a-change-of-the-graph-loses-held-records.md). The drain lets held records go on, and their keys never go back to an older table. So what a slower partition has for those keys then sees that table too. Nothing is lost or repeated.
+**Fixed** from feature level 4. It was what remained of the cost of the fix of [OP2](bug-OP2-a-change-of-the-graph-loses-held-records.md). Nothing was lost or repeated.
 
-The leader prevents that by bringing all partitions to [a common turn](../decisions/a-common-turn-before-a-cut.md) first. It cannot in three cases:
+## Cause
+The drain lets held records go on, and their keys never go back to an older table. So what a slower partition has for those keys then sees that table too. The leader prevents that by bringing all partitions to [a common turn](../decisions/a-common-turn-before-a-cut.md) first. But it left that out if a range was blocked or had lost input, since the new graph might be the cure.
 
-- A partition is blocked, or has lost input. It would never come as far, and the new graph may be its cure. To avoid later rows, mend it first, by an upgrade that keeps the graph or by `skip-record`.
-- The job is below feature level 4. Raise the level first.
-- An input feeds the table of a `join`, and also leads to a lookup by another way. It must work on until the join has finished, so a change of the broadcast table in that second can reach some records too early. No test shows this case.
+## Fix
+The change waits for such a range as for a slow one, and `status` says to mend it first. No order of steps gives the right answer while it is blocked:
 
-**Test.** `HeldThroughAChangeTest.theBlockedSendersBacklogHasTheRowsOfItsOwnTime` is expected to fail.
+| the held records go on | and so |
+| --- | --- |
+| before the blocked ones, under the old graph | The blocked ones get later rows, or their keys go back to an older table. |
+| after them, under the new graph | They pass the old sender and the new receiver, which was OP2. |
+
+**Cost.** If the table has changed since the range blocked, the new graph can no longer be its cure. The operator first mends it by an upgrade that keeps the graph, by `skip-record` or by `reset-input`. While the table is quiet, nothing waits.
+
+Below level 4 no worker can be asked for a common turn, so raise the level first. [The leads](leads.md) keep a third case, which no test has shown.
+
+## Test
+`HeldThroughAChangeTest.theChangeWaitsForABlockedSenderTooWhoseBacklogHasTheRowsOfItsOwnTime`, which has a planted bug, and `whileTheTableIsQuietTheNewGraphMayBeTheCure`.

@@ -6,7 +6,7 @@ Before the common turn, a test of 70efaf292 on real processes showed this with n
 
 It can also show in calm if a lookup follows a `join`, and the input of that join's table leads to a lookup as well. The common turn waits for the join's events, so it must leave that input running. No test has this shape.
 
-After a long outage, [the wait behind an idle partition](bug-OD6-an-idle-table-gives-a-backlog-later-rows.md#cost) holds records too, though no input lags. An outside test of f60612478 met that wait after a plain rescale, which [no longer has it](bug-FL1b-a-move-waits-for-idleness.md) (FL2). Its savepoint held 275 records, and new code lost their results. That script now passes, but nobody has tried it after a long outage.
+After a long outage, [the wait behind an idle partition](bug-OD6-an-idle-table-gives-a-backlog-later-rows.md#cost) holds records too, though no input lags. An outside test of f60612478 met that wait after a plain rescale, which [no longer has it](bug-FL1b-a-move-waits-for-idleness.md) (FL2). The simulator then showed held records in a savepoint after an outage of a minute. A savepoint now gives up the common turn early only if a source lags or cannot read. Otherwise it tries for 90 s, which outlasts that wait unless `idleAfter` is longer. `SavepointAtACommonTurnTest.aSavepointOutwaitsAQuietPartitionAfterAnOutage` shows it.
 
 Two more shapes were found in an outside test of 809701207, and are mended. `SavepointAtACommonTurnTest` has both.
 
@@ -15,7 +15,13 @@ Two more shapes were found in an outside test of 809701207, and are mended. `Sav
 
 A source that moves during the cut loses the limit too. If its checkpoint lies beyond the turn and records are held, the cut is made again. A stop fails then, which takes a move just before the limit is logged.
 
-A job that starts from the savepoint or from its export finishes them, with the rows of their own time. But the export's counts lack them. And new code that has moved an output between their sender and their stage would write it twice for them, or not at all. To avoid both, take the savepoint while no partition lags. An export has such records if it has the state `join.turns.records`.
+## What is mended
+A job that starts from the savepoint finishes those records, with the rows of their own time. New code that has moved an output between their sender and their stage would write it twice for them, or not at all. No schema shows such a move, and the old code is not at hand. So a start with other code than ran last is refused, and the refusal says to start with the old code, or to vouch with `--same-fields STAGE:held`. That covers every shape above, and every level. `HeldRecordsAndOtherCodeTest` shows it.
+
+The savepoint's list of builds now ends with the one that ran last, so that going back to an earlier build counts as other code. 47b3386f1 did not keep that order. After an upgrade that was undone there, the start asks the wrong one of the two builds.
+
+## What remains
+The export's counts lack such records. An import does not know which code sent them, so it asks nothing, and moved outputs lose or repeat their results as before. An export has such records if it has the state `join.turns.records`. To avoid that, export a savepoint that was taken while no partition lagged.
 
 | option | why it was not built |
 | --- | --- |

@@ -8,6 +8,6 @@
 
 Two smaller holes went with it. A range whose code no longer has the table was not waited for, although it may have inherited such records. Nor was a join behind another join that had finished but had not yet stopped.
 
-**Cost.** That alone would give a slower sender's backlog later rows. So from level 4 the change first waits until all senders have come to [a common turn](../decisions/a-common-turn-before-a-cut.md). [HL1](bug-HL1-later-rows-after-a-change-of-the-graph.md) is what remains.
+**Cost.** That alone would give a slower sender's backlog later rows. So from level 4 the change first waits until all senders have come to [a common turn](../decisions/a-common-turn-before-a-cut.md). That includes [one that is blocked](bug-HL1-later-rows-after-a-change-of-the-graph.md).
 
 **Test.** `HeldThroughAChangeTest.behindABlockedSenderEachRecordGoesWhollyThroughOneGraph`, at levels 3 and 4.

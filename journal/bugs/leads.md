@@ -77,3 +77,4 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - A table's `to(output)` and `changes()` pass changes on in the order of reading, which may not be that of its row. `status` and `skip-record` name a re-keyed stage's blocked record by its place in the topic between the stages.
 - By reading, a dry call that meets a dropped broadcast row lets its record's time count, and an import that re-keys gives all keys the highest floor. Lookups in a gap ask an operator once the table has changed in over a million distinct milliseconds.
 - A `join` tells a stall of Kafka's followers from a distant broker by the times of its answers (`ConfirmedEnds`). Only a script on real processes shows that, and it may fail under load.
+- By reading, a change of the graph can still give later broadcast rows if an input feeds the table of a `join`, and also leads to a lookup by another way. It must work on until the join has finished, so the common turn does not limit it ([HL1](bug-HL1-later-rows-after-a-change-of-the-graph.md)).

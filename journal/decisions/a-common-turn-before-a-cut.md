@@ -23,7 +23,7 @@ Both rounds are first made with no limit. Otherwise every attempt would hold up 
 
 **Cost.** A change of the graph waits while a partition is more than a timeout behind the others and a table has changed in between. A savepoint of such a job begins one timeout later. Both take four more round trips to the workers. An ordinary event costs one test of an empty list.
 
-What remains is [HL1](../bugs/bug-HL1-later-rows-after-a-change-of-the-graph.md) and [HL2](../bugs/bug-HL2-a-savepoint-with-held-records.md).
+A change waits [even for a blocked partition](../bugs/bug-HL1-later-rows-after-a-change-of-the-graph.md). What remains is [HL2](../bugs/bug-HL2-a-savepoint-with-held-records.md).
 
 ## Other paths that were read for the same mistake
 | path | finding |

@@ -3,7 +3,7 @@
 // Each of a sender's records has a later cut than the one before.
 // The limit on the senders is not logged, so a new owner has none, and it lapses unless the leader renews it. One fault stands for both.
 // A savepoint that stops the job flushes nothing. It logs the limit, and fails if a sender had passed that already.
-// Below level 4, or behind a blocked sender, the leader only flushes.
+// Below level 4 the leader only flushes.
 
 mtype = {
     flushAll,       // without it: wholeGraph

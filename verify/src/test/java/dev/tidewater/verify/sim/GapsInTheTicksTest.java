@@ -21,6 +21,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.verify.sim.StagedLookups.Priced;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -130,12 +131,24 @@ class GapsInTheTicksTest {
         assertNone(windowsInABacklog(job -> job.world.weather().slowness().moveBrokersAway(MILLIS)));
     }
 
+    /** Every record's window is then wide, so its timestamp counts. */
     @Test
     void alsoIfItIsFarAway() {
         List<Priced> wrong =
-                windowsInABacklog(job -> job.world.weather().slowness().moveBrokersAway(110 * MILLIS));
+                windowsInABacklog(job -> job.world.weather().slowness().moveBrokersAway(130 * MILLIS));
 
         assertNone(wrong);
+    }
+
+    /** The two controllers' rounds now and then leave a window of just under a second, and its record sees the end of that. */
+    @Test
+    void aLittleNearerNoneIsLaterThanTheEndOfANarrowWindow() {
+        List<Priced> wrong =
+                windowsInABacklog(job -> job.world.weather().slowness().moveBrokersAway(110 * MILLIS));
+
+        assertThat(wrong)
+                .noneMatch(Priced::hasMissedAChange)
+                .allMatch(window -> window.priceMillis() - window.dueMillis() < RecordWindow.WIDE_MILLIS);
     }
 
     @Test

@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -56,14 +55,15 @@ class HeldThroughAChangeTest {
     /** What the leader has asked of the workers about turns. */
     private final List<Message.Call> calls = new ArrayList<>();
 
+    private boolean isMended;
     private boolean isBehind;
     private boolean losesStops;
     private boolean hasLostAStop;
 
     @ParameterizedTest
-    @CsvSource({"3, true", "3, false", "4, true", "4, false"})
-    void behindABlockedSenderEachRecordGoesWhollyThroughOneGraph(int level, boolean auditsFirst) {
-        start(level, graph(auditsFirst, false));
+    @ValueSource(booleans = {true, false})
+    void behindABlockedSenderEachRecordGoesWhollyThroughOneGraph(boolean auditsFirst) {
+        start(3, graph(auditsFirst, false));
         send(SLOW, POISON);
         holdFiveTrips();
 
@@ -166,16 +166,33 @@ class HeldThroughAChangeTest {
                 () -> assertThat(saved.parts()).noneMatch(HeldThroughAChangeTest::holdsRecords));
     }
 
-    @Test
-    void theBlockedSendersBacklogHasTheRowsOfItsOwnTime() {
-        start(4, graph(true, false));
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theChangeWaitsForABlockedSenderTooWhoseBacklogHasTheRowsOfItsOwnTime(boolean auditsFirst) {
+        start(4, graph(auditsFirst, false));
         send(SLOW, POISON);
         holdFiveTrips();
 
-        change(graph(true, true));
+        offer(graph(!auditsFirst, true));
+        job.awaitProblem(UpgradeProblem.GRAPH_CHANGE_WAITING, "with the graph that it has");
+        job.world.timeline().runFor(60 * SECONDS);
+        assertThat(job.hasChanged()).isFalse();
+        isMended = true;
 
-        KnownBug.expectFailure(
-                "HL1", "fare poison 6", () -> assertThat(billsOf("fare")).containsExactlyInAnyOrderElementsOf(fares));
+        awaitChange();
+        assertAllIsRight();
+    }
+
+    @Test
+    void whileTheTableIsQuietTheNewGraphMayBeTheCure() {
+        start(4, graph(true, false));
+        send(SLOW, POISON);
+        send(FAST, "trip");
+        job.world.timeline().runFor(10 * SECONDS);
+
+        change(graph(false, true));
+
+        assertAllIsRight();
     }
 
     /** They wait for the slow input. */
@@ -304,7 +321,7 @@ class HeldThroughAChangeTest {
         return job.bills.stream().filter(bill -> bill.startsWith(kind)).toList();
     }
 
-    private static Job graph(boolean auditsFirst, boolean isNew) {
+    private Job graph(boolean auditsFirst, boolean isNew) {
         Pipeline pipeline = new Pipeline();
         Flow<String, String> slow = tripsIn(SLOW, pipeline, isNew);
         Flow<String, String> fast = tripsIn(FAST, pipeline, isNew);
@@ -331,9 +348,9 @@ class HeldThroughAChangeTest {
         return pipeline.job();
     }
 
-    private static Flow<String, String> tripsIn(String topic, Pipeline pipeline, boolean isNew) {
+    private Flow<String, String> tripsIn(String topic, Pipeline pipeline, boolean isNew) {
         return pipeline.from(Job.reading(topic, Codecs.STRING, Codecs.STRING)).map(trip -> {
-            if (trip.equals(POISON) && !isNew) {
+            if (trip.equals(POISON) && !isNew && !isMended) {
                 throw new IllegalStateException("a bug");
             }
             return trip;

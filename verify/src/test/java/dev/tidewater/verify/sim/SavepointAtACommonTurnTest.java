@@ -7,10 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.flow.Either;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Settings;
@@ -18,9 +24,12 @@ import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.verify.sim.cluster.Machine;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,6 +121,47 @@ class SavepointAtACommonTurnTest {
         job.operator.client().save("", stops, _ -> {});
 
         assertThat(savedRangesThatHoldRecords()).isZero();
+    }
+
+    /** Nothing lags, but the new owner of the quiet input gives its senders time to reconnect, and the trips wait for that. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSavepointOutwaitsAQuietPartitionAfterAnOutage(boolean stops) throws IOException {
+        Pipeline pipeline = new Pipeline();
+        EventTime<String> idling = EventTime.<String>ofRecords(Duration.ZERO).idleAfter(Duration.ofSeconds(10));
+        List<KeyedFlow<String, String>> inputs = Stream.of(INPUTS.getFirst(), "quiet")
+                .map(topic -> pipeline.from(
+                                Job.reading(topic, Codecs.STRING, Codecs.STRING).eventTime(idling))
+                        .keyBy(_ -> "all", Codecs.STRING, Codecs.STRING))
+                .toList();
+        pipeline.from(Job.reading(INPUTS.getLast(), Codecs.STRING, Codecs.STRING))
+                .to(Output.appends("rest", Codecs.STRING, Codecs.STRING));
+        priced(inputs.getFirst().connect(inputs.getLast()).process("met", new WithATimer()))
+                .to(BILLS);
+        start(pipeline.job());
+        job.send("quiet", "key", "trip");
+        job.world.timeline().runFor(60 * SECONDS);
+        job.cluster.workers().forEach(Machine::kill);
+        job.world.timeline().runFor(60 * SECONDS);
+        job.cluster.workers().forEach(job.cluster::boot);
+        job.world.timeline().runFor(10 * SECONDS);
+        assertThat(job.bills.size()).as("the bills in the wait").isLessThan(trips / 2 - 100);
+
+        job.operator.client().save("", stops, _ -> {});
+        job.world.timeline().runFor(20 * SECONDS);
+
+        assertThat(savedRangesThatHoldRecords()).isZero();
+    }
+
+    private record WithATimer() implements ProcessFunction<String, Either<String, String>, String> {
+        @Override
+        public void process(String key, Either<String, String> trip, Context context, Consumer<String> out) {
+            context.timers().set(Timer.inEventTime(context.timestampMillis() + 1));
+            out.accept("trip");
+        }
+
+        @Override
+        public void onTimer(String key, Timer timer, Context context, Consumer<String> out) {}
     }
 
     private void start(Job code) {

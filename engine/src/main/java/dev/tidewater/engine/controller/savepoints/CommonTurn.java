@@ -48,10 +48,10 @@ import java.util.stream.Stream;
 public final class CommonTurn {
     /** What is to follow. */
     public enum Purpose {
-        /** Joins may keep events in their state. */
+        /** Joins may keep events in their state. So may lookups, if the turn is out of reach. */
         SAVEPOINT,
 
-        /** Joins finish their events first. */
+        /** Joins finish their events first. Lookups must too, so it waits even for a partition that is blocked. */
         DRAIN
     }
 
@@ -82,7 +82,7 @@ public final class CommonTurn {
     }
 
     /**
-     * Answers at once if there is nothing to do, or nothing that waiting could achieve. After a success the sources stay at that turn until
+     * Answers at once if there is nothing to do, or if a savepoint would have to wait for an operator. After a success the sources stay at that turn until
      * {@link #release}.
      *
      * @param then is given the reason for a failure
@@ -90,7 +90,7 @@ public final class CommonTurn {
     public void reach(Consumer<Optional<String>> then) {
         if (stages.isEmpty()
                 || !state.layout().has(Feature.COMMON_TURN)
-                || statuses().anyMatch(CommonTurn::needsAnOperator)) {
+                || (purpose == Purpose.SAVEPOINT && statuses().anyMatch(CommonTurn::needsAnOperator))) {
             then.accept(Optional.empty());
             return;
         }
@@ -112,6 +112,17 @@ public final class CommonTurn {
         limitedWorkers.forEach(
                 worker -> context.ask(worker, new Request.Resume(attempt), Response.Ready.class, _ -> {}));
         limitedWorkers.clear();
+    }
+
+    /** Whether some source cannot read, or has more to read than it gets through in a round. */
+    boolean isASourceFarBehind() {
+        return statuses()
+                .filter(status -> !context.job()
+                        .stages()
+                        .get(state.layout().stageOf(status.range().partition()))
+                        .isInternal())
+                .anyMatch(source -> source.reading() != RangeStatus.Reading.WELL
+                        || source.lag() > source.eventsPerSecond() * timeout.toMillis() / 1_000);
     }
 
     /** For the control log. It is empty unless the sources are being kept at a turn. */
@@ -192,10 +203,12 @@ public final class CommonTurn {
                         .map(Problem::text)
                         .findFirst()
                         .orElse(failure)
-                + ")";
+                + ")"
+                + (statuses().anyMatch(CommonTurn::needsAnOperator)
+                        ? ". A range is blocked or has lost input, so first mend the job with the graph that it has"
+                        : "");
     }
 
-    /** The new code may be the very thing that such a range waits for. */
     private static boolean needsAnOperator(RangeStatus range) {
         return range.blockedOn().isPresent()
                 || range.reading().isTrimmed()

@@ -372,6 +372,7 @@ public final class Restoration {
                         .or(() -> CanonicalKeys.obstacle(it.schema(), history.writers())
                                 .filter(_ -> savepoint.hasCanonicalKeys()))
                         .or(() -> misread)
-                        .or(() -> vouching.doubtAbout(it)));
+                        .or(() -> vouching.doubtAbout(it))
+                        .or(() -> vouching.doubtAboutHeldRecords(it)));
     }
 }

@@ -9,6 +9,7 @@ import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.tables.Preloads;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.InputLog;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
@@ -34,6 +35,7 @@ import dev.tidewater.engine.storage.sst.SstView;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,10 @@ public final class SavepointTaker {
     private static final Logger LOG = LoggerFactory.getLogger(SavepointTaker.class);
     private static final int TIMEOUTS_TO_FIND_A_CUT = 20;
     private static final int MAX_PAUSES = 5;
+
+    /** After an outage, a quiet partition holds records up until its senders have had the time to reconnect. */
+    private static final Duration PATIENCE_FOR_A_TURN = InputLog.KAFKA_RECONNECT_TIME.multipliedBy(2);
+
     private static final int TIMEOUTS_UNTIL_LAST_SWEEP = 40;
 
     private final LeaderContext context;
@@ -57,7 +63,10 @@ public final class SavepointTaker {
     private final SavepointAudit audit;
     private @Nullable PartCopier copying;
     private Optional<CommonTurn> commonTurn = Optional.empty();
-    private boolean isSecondTryForATurn;
+
+    /** When the attempts to reach a common turn began to fail. */
+    private OptionalLong turnMissedNanos = OptionalLong.empty();
+
     private long cutBeganNanos;
     private int pauses;
     private long drained;
@@ -223,7 +232,7 @@ public final class SavepointTaker {
         cutBeganNanos = context.nanos();
         pauses = 0;
         drained = 0;
-        isSecondTryForATurn = false;
+        turnMissedNanos = OptionalLong.empty();
         tryToCut(saving.id());
     }
 
@@ -264,17 +273,27 @@ public final class SavepointTaker {
                 turn.release();
                 return;
             }
-            // The first failure may be that of a move, or of a change of leader.
-            isSecondTryForATurn = failure.isPresent() && !isSecondTryForATurn;
-            if (isSecondTryForATurn) {
-                retry(id, failure.orElseThrow());
+            if (failure.isPresent() && isWorthAnotherTry(turn)) {
+                cutBeganNanos = context.nanos();
+                retry(id, failure.get());
                 return;
             }
+            turnMissedNanos = failure.isEmpty() ? OptionalLong.empty() : turnMissedNanos;
             failure.ifPresent(
                     why -> LOG.info("Savepoint {} may have records that wait for their turns, since {}", id, why));
             commonTurn = Optional.of(turn).filter(_ -> failure.isEmpty());
             cut.run();
         });
+    }
+
+    /** The first failure may be that of a move, or of a change of leader. */
+    private boolean isWorthAnotherTry(CommonTurn failed) {
+        if (turnMissedNanos.isEmpty()) {
+            turnMissedNanos = OptionalLong.of(context.nanos());
+            return true;
+        }
+        return !failed.isASourceFarBehind()
+                && context.nanos() - turnMissedNanos.getAsLong() < PATIENCE_FOR_A_TURN.toNanos();
     }
 
     /** The sources stop one by one, and neither a move nor a new leader may let one pass another meanwhile. */

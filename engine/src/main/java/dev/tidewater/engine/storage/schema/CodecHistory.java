@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * What a job and its savepoints remember in order to judge hand-written codecs. Stored bytes do not show what they mean, and neither
  * does a codec's code, which may read a setting. So a new build needs stored examples that it decodes alike, or an operator's word.
  *
- * @param builds those that have been at work. It is empty for state from an import or an earlier release
+ * @param builds those that have been at work, with the latest last. It is empty for state from an import or an earlier release
  * @param examples the first bytes of each example in each format, so that a codec which adds a salt does not make it grow
  */
 public record CodecHistory(
@@ -20,12 +20,15 @@ public record CodecHistory(
 
     /** A new build that lacks an example has been vouched for, and that example is forgotten. */
     public CodecHistory with(Code code) {
-        if (code.build().isEmpty() || builds.contains(code.build())) {
+        if (code.build().isEmpty()) {
             return withExamples(code.examples());
         }
+        Stream<String> others = builds.stream().filter(build -> !build.equals(code.build()));
         return new CodecHistory(
-                        Stream.concat(builds.stream(), Stream.of(code.build())).toList(),
-                        examples.stream().filter(stored -> gives(code, stored)).toList())
+                        Stream.concat(others, Stream.of(code.build())).toList(),
+                        examples.stream()
+                                .filter(stored -> builds.contains(code.build()) || gives(code, stored))
+                                .toList())
                 .withExamples(code.examples());
     }
 

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
  * names of their states, which are a stored format, and so are the same in the schemas of every build.
  */
 public final class HeldRecords {
-    /** Follows a stage's name in {@code --drop}, to stand for the records that it holds. */
+    /** Follows a stage's name in {@code --drop} or {@code --same-fields}, to stand for the records that it holds. */
     static final String HELD = ":held";
 
     private static final String ROW = ".row";
@@ -63,6 +63,13 @@ public final class HeldRecords {
         return ("the join of stage %s held events that the new graph could not finish. Its stream cannot stop before its table,"
                         + " since one stage feeds both. Pause the producers of its inputs until the graph has changed")
                 .formatted(stage);
+    }
+
+    static String ofOtherCode(String stage) {
+        return ("other code has sent its stage %s records that still wait for a change of a broadcast table. If an output or a step has"
+                        + " moved to or from the stages before that one, they would miss it or pass it twice. In that case start with"
+                        + " the code that took the savepoint, and take another when no partition lags. Otherwise give --same-fields %s")
+                .formatted(stage, Vouching.forShell(stage + HELD));
     }
 
     private static String consentFor(String stage) {

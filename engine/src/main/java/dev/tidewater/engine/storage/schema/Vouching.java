@@ -1,5 +1,6 @@
 package dev.tidewater.engine.storage.schema;
 
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.StateNote;
 import dev.tidewater.engine.storage.schema.JobSchema.StateSchema;
@@ -63,6 +64,26 @@ public final class Vouching {
                         .findFirst());
     }
 
+    /**
+     * For a start from a savepoint. A record that waits there for its turn has passed the saved code's sender, and will pass this code's
+     * receiver. No schema shows whether work has moved between the two.
+     */
+    public Optional<String> doubtAboutHeldRecords(Code code) {
+        if (code.build().isEmpty()
+                || history.builds().isEmpty()
+                || history.builds().getLast().equals(code.build())) {
+            return Optional.empty();
+        }
+        return checkpoints.stream()
+                .filter(part -> part.broadcastPast()
+                        .filter(BroadcastPast::mayHoldRecords)
+                        .isPresent())
+                .map(part -> code.schema().stageNames().get(stageOf.applyAsInt(part)))
+                .filter(stage -> !code.schema().sameFields().contains(stage + HeldRecords.HELD))
+                .findFirst()
+                .map(HeldRecords::ofOtherCode);
+    }
+
     /** A source that declares nothing may still keep state, which would stay with its front. */
     private Optional<String> strandedState(JobSchema next) {
         return noted.stream()
@@ -116,7 +137,7 @@ public final class Vouching {
         return code.schema().stages().stream()
                 .flatMap(stage -> Stream.concat(
                         stage.states().stream().map(StateSchema::name),
-                        Stream.of(stage.name(), stage.name() + UndeclaredStates.ALL)))
+                        Stream.of(stage.name(), stage.name() + UndeclaredStates.ALL, stage.name() + HeldRecords.HELD)))
                 .distinct()
                 .toList();
     }
