@@ -20,7 +20,7 @@ paths:
           headers: &position
             Tidewater-Epoch: {description: The epoch of the range that answered., schema: {type: integer}}
             Tidewater-Offset: {description: The input offset that its state has reached., schema: {type: integer}}
-            Tidewater-Partition: {description: "The partition of your topic that the offset is of. It is absent behind a keyBy.", schema: {type: integer}}
+            Tidewater-Partition: {description: "The partition of your topic that the offset is of. It is absent if the offset is of an internal topic.", schema: {type: integer}}
           content: {application/json: {schema: {}}}
         "404":
           description: The key's owner has no state for it.
@@ -60,7 +60,7 @@ paths:
                       properties:
                         key: {}
                         epoch: {type: integer}
-                        partition: {type: integer, description: "The partition of your topic that the offset is of. It is absent behind a keyBy."}
+                        partition: {type: integer, description: "The partition of your topic that the offset is of. It is absent if the offset is of an internal topic."}
                         offset: {type: integer}
                         value: {description: Of a value or a view; null if there is none.}
                         version: {type: string}

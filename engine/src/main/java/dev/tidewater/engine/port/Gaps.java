@@ -52,6 +52,19 @@ public final class Gaps {
                                 .formatted(flaw.from(), flaw.until() - 1, partition, WHO_NEEDS_EVERY_RECORD)));
     }
 
+    /** The same for a stage that relies on each key's latest record, and passes over those from a time on. */
+    public static Result<Records> stopAtRowsThatAnEndHides(Partition partition, long offset, Result<Records> read) {
+        return stopAt(
+                Flaw::isRemoval,
+                offset,
+                read,
+                flaw -> Result.failed(
+                        Result.Fault.COMPACTED,
+                        ("compaction has removed offsets %d to %d of %s, and may have done so for records from the time of --until on,"
+                                        + " so their keys would be missing. Create the job anew with --until latest and no time")
+                                .formatted(flaw.from(), flaw.until() - 1, partition)));
+    }
+
     /** The same at the first flaw for which there is a failure. */
     public static Result<Records> stopAtObjection(
             long offset, Result<Records> read, Function<Flaw, Optional<Result<Records>>> objection) {

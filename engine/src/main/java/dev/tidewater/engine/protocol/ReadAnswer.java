@@ -7,7 +7,7 @@ import java.util.Optional;
 /**
  * A key's committed view, if it has one, as of an epoch and the next input offset that its range will process.
  *
- * @param partition that of the senders' topic which the offset is of, unless the stage is behind a {@code keyBy}. In a re-keyed stage the
+ * @param partition that of the senders' topic which the offset is of, unless the offset is of an internal topic. In a re-keyed stage the
  *     offset is -1 if its range knows none
  */
 public record ReadAnswer(

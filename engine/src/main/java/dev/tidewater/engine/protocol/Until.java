@@ -59,10 +59,15 @@ public record Until(
                         reader.tableState().isPresent() && job.sendersTo(reader).contains(table));
     }
 
-    /** Whether a stage feeds a table, and passes over its records from the end's time on. Compaction may have removed a row in favour of one of those. */
+    /** Whether it passes what compaction has removed, since each key's latest record is still to come. */
+    public static boolean reliesOnLatestRecords(Stage<?, ?> stage) {
+        return stage.readsTable() || stage.isStreamAndTable() || stage.acceptsCompaction();
+    }
+
+    /** Whether a stage relies on compaction, and passes over its records from the end's time on. Compaction may have removed a row in favour of one of those. */
     public boolean hidesLaterRowsOf(Job job, Stage<?, ?> stage) {
         return millis.isPresent()
-                && (stage.readsTable() || stage.isStreamAndTable())
+                && reliesOnLatestRecords(stage)
                 && limitedTimeOf(job, stage.name()).isPresent();
     }
 

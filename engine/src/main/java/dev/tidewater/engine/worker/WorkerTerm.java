@@ -180,14 +180,15 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 topics,
                 layout,
                 stage -> PartitionCheck.Stake.of(job.stages().get(stage)),
-                stage -> job.stages().get(stage).acceptsCompaction() && !hidesLaterRows.test(stage),
+                stage -> job.stages().get(stage).acceptsCompaction(),
                 committer::roundNanos,
                 () -> committer.earliestMillis(clock.lowestMillis()),
                 this::wake);
         inputs.readHopsEvery(committer::hopNanos);
         inputs.guardTombstonesOf(stage -> job.stages().get(stage).takesTombstones());
         inputs.hideDeletedRowsFrom(stage -> job.stages().get(stage).needsOnlyLatestRows());
-        inputs.guardBacklogsOf(stage -> job.stages().get(stage).needsWholeBacklog() || hidesLaterRows.test(stage));
+        inputs.guardBacklogsOf(stage -> job.stages().get(stage).needsWholeBacklog());
+        inputs.guardRowsBeforeTheEndOf(hidesLaterRows);
         inputs.followGrowthOf(stage -> inputs.layout().canFollowGrowth(job, stage), link::reportSoon);
         Trust trust = first.trust().orElse(Trust.USUAL);
         BroadcastCopies broadcasts = new BroadcastCopies(job, trust, ports, clock, this::wake);

@@ -162,6 +162,9 @@ final class ExportedPast {
             out.writeObjectFieldStart(CONFIRMED_END);
             out.writeNumberField("at", position.confirmation().get().timeOfDayMillis());
             out.writeNumberField("join_clock", position.confirmation().get().progressMillis());
+            if (position.confirmation().get().electedMillis() != 0) {
+                out.writeNumberField("elected", position.confirmation().get().electedMillis());
+            }
             out.writeEndObject();
         }
     }
@@ -169,7 +172,10 @@ final class ExportedPast {
     static Optional<EndConfirmation> readConfirmation(ExportLine line) {
         return Optional.ofNullable(line.fields().get(CONFIRMED_END))
                 .map(ExportLine::of)
-                .map(end -> new EndConfirmation(timeIn(end, "join_clock"), timeIn(end, "at")));
+                .map(end -> new EndConfirmation(
+                        timeIn(end, "join_clock"),
+                        timeIn(end, "at"),
+                        end.optionalNumber("elected").orElse(0)));
     }
 
     private static long timeIn(ExportLine line, String name) {

@@ -197,7 +197,7 @@ class ExportedManifestTest {
                 .withPendingTombstones(Optional.of(new PendingTombstones(25, 26, 3)))
                 .noting(List.of(new StateNote("loose", "its layout", "a build")))
                 .afterSweeping(900)
-                .confirmedAt(Optional.of(new EndConfirmation(27, 28)))
+                .confirmedAt(Optional.of(new EndConfirmation(27, 28, 26)))
                 .withBroadcastPast(Optional.of((BroadcastPast) new Specimens().of(BroadcastPast.class)));
     }
 

@@ -139,6 +139,21 @@ class EndedTablesTest {
     }
 
     @Test
+    void soDoesAStageThatAcceptsCompaction() {
+        job = timed(TABLE, Optional.empty())
+                .acceptingCompaction()
+                .writing(ROWS)
+                .process((key, row, context) -> context.emit(ROWS, key, row));
+        long untilMillis = world.timeline().wallMillis();
+        send("bob", "too late");
+        compact();
+
+        create(new EndOrder("a time", Optional.of(untilMillis), Map.of(), Optional.empty()));
+
+        assertThat(run()).contains("from the time of --until on").doesNotContain(ENDED, "acceptingCompaction");
+    }
+
+    @Test
     void aTableThatMayGoIdleHoldsNoEventBackAtTheLatestOffsets() {
         Pipeline pipeline = new Pipeline();
         pipeline.from(timed(USES, Optional.empty()))

@@ -13,14 +13,17 @@ import dev.tidewater.api.flow.Windows;
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimKafka;
+import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Weather;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Every sender and every clock is sound, so the job must go on with no operator. */
@@ -54,6 +57,56 @@ class NeedlessQuestionsTest {
     @Test
     void alsoIfOneSenderTakesHalfAMinuteToNotice() {
         assertThat(problemsAfterABrokerDies(30)).isEmpty();
+    }
+
+    @Test
+    void alsoIfItsWorkerIsReplacedMeanwhile() {
+        Joining job = new Joining();
+        job.only(INPUT).electUncleanly(0, (_, _) -> {});
+        job.write(INPUT, "key", "event");
+        job.pass(12);
+        job.cluster.workers().forEach(Machine::kill);
+        job.cluster.workers().forEach(job.cluster::boot);
+        job.pass(15);
+
+        job.deliverAnEventBehindAChange(job.only(INPUT), "key", -1);
+
+        assertThat(job.problemsAtLast()).isEmpty();
+    }
+
+    @Test
+    void alsoIfThePartitionIsNewAndHasHadFewerElectionsThanTheOldOne() {
+        Joining job = new Joining();
+        String key = job.keyIn(1, 2);
+        IntStream.range(0, 5).forEach(_ -> job.only(INPUT).electUncleanly(0, (_, _) -> {}));
+        job.write(INPUT, "key", "event");
+        job.order(new Remedy.FollowInput(INPUT, List.of(2)));
+        job.cluster.kafka().grow(INPUT, 2);
+        job.pass(30);
+        job.write(ROWS, key, "first");
+        job.write(INPUT, job.keyIn(0, 2), "event");
+        job.write(INPUT, key, "event");
+        job.pass(60);
+        job.partitionOf(INPUT, key).electUncleanly(0, (_, _) -> {});
+        job.write(INPUT, key, "event");
+        job.pass(25);
+
+        job.deliverAnEventBehindAChange(job.partitionOf(INPUT, key), key, -1);
+
+        assertThat(job.problemsAtLast()).isEmpty();
+    }
+
+    /** Its clock has gone wrong, so the event may have followed the change. */
+    @Test
+    void butNoElectionExplainsASenderThatHasSinceBeenOnTime() {
+        Joining job = new Joining();
+        job.only(INPUT).electUncleanly(0, (_, _) -> {});
+        job.writeAs(7, job.only(INPUT), "key", job.nowMillis());
+        job.pass(25);
+
+        job.deliverAnEventBehindAChange(job.only(INPUT), "key", 7);
+
+        assertThat(job.problemsAtLast()).singleElement().asString().contains("order-join");
     }
 
     @Test
@@ -221,6 +274,19 @@ class NeedlessQuestionsTest {
 
         void deliverEventOf(long sentMillis) {
             write(only(INPUT), "key", "event", sentMillis);
+        }
+
+        void deliverAnEventBehindAChange(SimPartition partition, String key, long producerId) {
+            long sentMillis = nowMillis();
+            pass(1);
+            write(ROWS, key, "second");
+            pass(1);
+            writeAs(producerId, partition, key, sentMillis);
+        }
+
+        void writeAs(long producerId, SimPartition partition, String key, long stampMillis) {
+            partition.produceAs(
+                    producerId, List.of(new Entry(TEXT.encode(key), TEXT.encode("event"), List.of())), stampMillis, 0);
         }
 
         List<String> problemsAtLast() {

@@ -52,8 +52,7 @@ public record EndSurvey(Ports ports, Job job, InputSurvey survey, EndOrder order
 
     /** It is empty unless a stage relies on each key's latest record. A setting that the job may not read counts as 0. */
     private void findCompactionLag(String topic, Consumer<Optional<Long>> then) {
-        if (EndOrder.readersOf(job, topic)
-                .noneMatch(stage -> stage.readsTable() || stage.isStreamAndTable() || stage.acceptsCompaction())) {
+        if (EndOrder.readersOf(job, topic).noneMatch(Until::reliesOnLatestRecords)) {
             then.accept(Optional.empty());
             return;
         }

@@ -96,6 +96,7 @@ public final class InputFetcher {
     private final PlacementWatches placements;
     private IntPredicate takesTombstones = _ -> false;
     private IntPredicate needsOnlyLatestRows = _ -> false;
+    private IntPredicate hidesLaterRows = _ -> false;
     private IntPredicate needsWholeBacklog = _ -> false;
     private IntPredicate canFollowGrowth = _ -> false;
     private Runnable onSighting = () -> {};
@@ -173,6 +174,11 @@ public final class InputFetcher {
         needsWholeBacklog = stages;
     }
 
+    /** See {@link dev.tidewater.engine.protocol.Until#hidesLaterRowsOf}. */
+    public void guardRowsBeforeTheEndOf(IntPredicate stages) {
+        hidesLaterRows = stages;
+    }
+
     /** Says which stages go on after their inputs have gained partitions, and whom to tell of that. */
     public void followGrowthOf(IntPredicate stages, Runnable report) {
         canFollowGrowth = stages;
@@ -180,7 +186,7 @@ public final class InputFetcher {
     }
 
     private boolean guardsTombstones(int stage) {
-        return takesTombstones.test(stage) && acceptsCompaction.test(stage);
+        return takesTombstones.test(stage) && acceptsCompaction.test(stage) && !hidesLaterRows.test(stage);
     }
 
     /** Takes in a later layout. The ranges that were reading a topic which it replaces have all been succeeded. */
@@ -568,6 +574,9 @@ public final class InputFetcher {
         List<InputQueue> open = queues.getOrDefault(partition, List.of());
         if (takesTombstones.test(stage) && read instanceof Result.Ok<Records>(Records records)) {
             tombstones.beginNewRanges(open, inputOf(partition), source.index(), records.endOffset());
+        }
+        if (hidesLaterRows.test(stage)) {
+            return Gaps.stopAtRowsThatAnEndHides(source, offset, read);
         }
         if (guardsTombstones(stage)) {
             return tombstones.stopAtOldGap(layout, partition, offset, open, read);

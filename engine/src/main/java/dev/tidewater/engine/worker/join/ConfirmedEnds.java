@@ -7,9 +7,11 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
+import dev.tidewater.engine.storage.checkpoint.SourcePosition;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.time.SourceTime;
@@ -28,6 +30,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,13 +47,13 @@ public final class ConfirmedEnds implements InputProgress {
     /** A sample of the followers takes up to so many answers in turn, whose delay in a slow Kafka is no stall. */
     private static final int ANSWERS_PER_SAMPLE = 6;
 
-    private record Source(InputQueue input, SteppedTime ends) {}
+    private record Source(InputQueue input, SteppedTime ends, Elections elections) {}
 
     private final List<Source> sources;
     private final InputOrder order;
     private final ProgressClock clock;
     private final TimeOfDay timeOfDay;
-    private final InputOutages outages;
+    private final InputOutages outages = new InputOutages();
     private final RecordWindows windows;
     private final Optional<EndConfirmation> inherited;
 
@@ -74,17 +78,28 @@ public final class ConfirmedEnds implements InputProgress {
             TimeOfDay timeOfDay,
             Checkpoint start) {
         this.timeOfDay = timeOfDay;
-        this.outages = new InputOutages(start.source().readEnds().stream()
-                .mapToInt(LeaderEpochEnd::leaderEpoch)
-                .max()
-                .orElse(Records.NO_EPOCH));
-        this.sources = inputs.stream()
-                .map(input -> new Source(input, new SteppedTime()))
+        long electedMillis = start.source()
+                .confirmation()
+                .map(EndConfirmation::electedMillis)
+                .orElse(0L);
+        List<SourcePosition> starts = Stream.concat(
+                        Stream.of(start.source()), start.added().stream().map(AddedSource::position))
+                .toList();
+        this.sources = IntStream.range(0, inputs.size())
+                .mapToObj(i -> new Source(
+                        inputs.get(i), new SteppedTime(), new Elections(lastEpochOf(starts.get(i)), electedMillis)))
                 .toList();
         this.order = order;
         this.clock = order.clock();
         this.windows = new RecordWindows(order, layout, inputs, needsCuts, this::sentAfterMillis);
         this.inherited = start.source().confirmation();
+    }
+
+    private static int lastEpochOf(SourcePosition position) {
+        return position.readEnds().stream()
+                .mapToInt(LeaderEpochEnd::leaderEpoch)
+                .max()
+                .orElse(Records.NO_EPOCH);
     }
 
     /**
@@ -223,9 +238,24 @@ public final class ConfirmedEnds implements InputProgress {
         if (records.areStampedByBroker()) {
             return Stamper.BROKER;
         }
-        outages.onLeaderEpoch(records.leaderEpoch(), byMillis);
-        return outages.stamperOf(
-                new SourceTime(records.timestamps()[index], afterMillis, byMillis, Stamper.SENDER), troubleMillis);
+        SourceTime record = new SourceTime(records.timestamps()[index], afterMillis, byMillis, Stamper.SENDER);
+        long offset = records.offsets()[index];
+        int sender = records.senders().at(offset);
+        Elections elections = sourceWith(records).elections;
+        elections.onLeaderEpoch(records.leaderEpoch(), byMillis);
+        if (record.isPrompt() && !record.isStampedEarly()) {
+            elections.onTimely(sender, offset, records.leaderEpoch(), record.stampMillis());
+        }
+        return outages.stamperOf(record, troubleMillis, elections.excusedUntil(sender, offset));
+    }
+
+    private Source sourceWith(Records records) {
+        for (int i = sources.size() - 1; i > 0; i--) {
+            if (sources.get(i).input.hasQueued(records)) {
+                return sources.get(i);
+            }
+        }
+        return sources.getFirst();
     }
 
     private long timeOfDayAt(long millis) {
@@ -235,9 +265,16 @@ public final class ConfirmedEnds implements InputProgress {
     /** Empty until this owner has reached an end. */
     Optional<EndConfirmation> confirmation() {
         long millis = reachedMillis();
-        return millis == WatermarkRule.NONE
-                ? Optional.empty()
-                : Optional.of(new EndConfirmation(millis, clock.timeOfDayAt(millis, timeOfDay)));
+        if (millis == WatermarkRule.NONE) {
+            return Optional.empty();
+        }
+        long ofDay = timeOfDayAt(millis);
+        long electedMillis = sources.stream()
+                .mapToLong(each -> each.elections.lastMillis())
+                .filter(last -> last + InputOutages.RECONNECT_MILLIS + SourceTime.LONGEST_DELIVERY.toMillis() >= ofDay)
+                .max()
+                .orElse(0);
+        return Optional.of(new EndConfirmation(millis, ofDay, electedMillis));
     }
 
     /** The records that it has yet to process were sent after this time, as this owner or an earlier one has confirmed. */

@@ -1,7 +1,6 @@
 package dev.tidewater.engine.worker.join;
 
 import dev.tidewater.engine.port.InputLog;
-import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.time.WatermarkRule;
@@ -9,7 +8,7 @@ import dev.tidewater.engine.time.WatermarkRule;
 /** Tells which of one range's records were held up because Kafka could not take them. All times are times of day. */
 final class InputOutages {
     /** A producer sends what it has kept within this long. */
-    private static final long RECOVERY_MILLIS = 10_000;
+    static final long RECOVERY_MILLIS = 10_000;
 
     /** After an election it may first wait for the old leader, until its request times out. */
     static final long RECONNECT_MILLIS = InputLog.KAFKA_RECONNECT_TIME.toMillis();
@@ -20,17 +19,11 @@ final class InputOutages {
     private long troubleFromMillis;
 
     private long troubleUntilMillis;
-    private int leaderEpoch;
 
     /** When it last read a record promptly, away from any outage, whose timestamp was sound, and one whose timestamp was early. */
     private long soundMillis;
 
     private long earlyMillis;
-
-    /** @param leaderEpoch that of the last record which the range's earlier owners have read */
-    InputOutages(int leaderEpoch) {
-        this.leaderEpoch = leaderEpoch;
-    }
 
     void onTrouble(long nowMillis) {
         troubleFromMillis = nowMillis > troubleUntilMillis + RECOVERY_MILLIS ? nowMillis : troubleFromMillis;
@@ -38,21 +31,14 @@ final class InputOutages {
         recoveredMillis = Math.max(recoveredMillis, nowMillis + RECOVERY_MILLIS);
     }
 
-    /** @param arrivedMillis when Kafka had the record that is of this epoch */
-    void onLeaderEpoch(int epoch, long arrivedMillis) {
-        if (epoch > leaderEpoch && leaderEpoch != Records.NO_EPOCH) {
-            recoveredMillis = Math.max(recoveredMillis, arrivedMillis + RECONNECT_MILLIS);
-        }
-        leaderEpoch = Math.max(leaderEpoch, epoch);
-    }
-
     /**
      * For a record that its sender has stamped.
      *
      * @param troubleMillis the last trouble that the controllers had seen when it arrived, or {@link WatermarkRule#NONE}
+     * @param excusedMillis see {@link Elections#excusedUntil}
      */
-    Stamper stamperOf(SourceTime record, long troubleMillis) {
-        long untilMillis = Math.max(recoveredMillis, troubleMillis + RECOVERY_MILLIS);
+    Stamper stamperOf(SourceTime record, long troubleMillis, long excusedMillis) {
+        long untilMillis = Math.max(Math.max(recoveredMillis, excusedMillis), troubleMillis + RECOVERY_MILLIS);
         long stamp = record.stampMillis();
         long outageMillis = Math.max(0, troubleUntilMillis - Math.max(troubleFromMillis, stamp));
         boolean fitsAnOutage = stamp <= Math.min(untilMillis, record.readMillis() + SourceTime.SENDING_MILLIS)

@@ -8,16 +8,19 @@ import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.time.WatermarkRule;
 import org.junit.jupiter.api.Test;
 
-/** Times are in seconds. */
+/** Times are in seconds, and a record's offset is the time of its arrival. */
 class InputOutagesTest {
-    private final InputOutages outages = new InputOutages(3);
+    private static final int SENDER = 7;
+
+    private final InputOutages outages = new InputOutages();
+    private Elections elections = new Elections(3, 0);
 
     private static SourceTime record(long stamp, long arrival) {
         return new SourceTime(1000 * stamp, 1000 * arrival - 50, 1000 * arrival, Stamper.SENDER);
     }
 
     private Stamper stamperOf(long stamp, long arrival) {
-        return outages.stamperOf(record(stamp, arrival), WatermarkRule.NONE);
+        return outages.stamperOf(record(stamp, arrival), WatermarkRule.NONE, elections.excusedUntil(SENDER, arrival));
     }
 
     @Test
@@ -49,24 +52,35 @@ class InputOutagesTest {
 
     @Test
     void anElectionCountsFromTheArrivalOfItsFirstRecord() {
-        outages.onLeaderEpoch(3, 900_000);
-        outages.onLeaderEpoch(4, 1_000_000);
+        elections.onLeaderEpoch(3, 900_000);
+        elections.onLeaderEpoch(4, 1_000_000);
 
         assertThat(stamperOf(995, 1000)).isEqualTo(Stamper.HELD_UP);
         assertThat(stamperOf(1050, 1060)).isEqualTo(Stamper.SENDER);
     }
 
     @Test
-    void aRangesFirstEpochIsNoElection() {
-        InputOutages fresh = new InputOutages(Records.NO_EPOCH);
-        fresh.onLeaderEpoch(4, 1_000_000);
+    void itDoesNotExplainWhatAProducerSendsOnceItHasFoundTheNewLeader() {
+        elections.onLeaderEpoch(4, 1_000_000);
+        elections.onTimely(SENDER + 1, 1001, 4, 1_001_000);
+        elections.onTimely(SENDER, 1025, 4, 1_025_000);
 
-        assertThat(fresh.stamperOf(record(995, 1000), WatermarkRule.NONE)).isEqualTo(Stamper.SENDER);
+        assertThat(stamperOf(1015, 1020)).isEqualTo(Stamper.HELD_UP);
+        assertThat(stamperOf(1026, 1030)).isEqualTo(Stamper.SENDER);
+    }
+
+    @Test
+    void aRangesFirstEpochIsNoElection() {
+        elections = new Elections(Records.NO_EPOCH, 0);
+        elections.onLeaderEpoch(4, 1_000_000);
+
+        assertThat(stamperOf(995, 1000)).isEqualTo(Stamper.SENDER);
     }
 
     @Test
     void theControllersTroubleExplainsOnlyTheRecordThatItComesWith() {
-        assertThat(outages.stamperOf(record(995, 1000), 999_000)).isEqualTo(Stamper.HELD_UP);
+        assertThat(outages.stamperOf(record(995, 1000), 999_000, Long.MIN_VALUE))
+                .isEqualTo(Stamper.HELD_UP);
         assertThat(stamperOf(995, 1000)).isEqualTo(Stamper.SENDER);
     }
 }
