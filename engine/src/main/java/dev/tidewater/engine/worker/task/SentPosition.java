@@ -118,9 +118,9 @@ final class SentPosition {
         SentOffsets news = new SentOffsets(
                 slice,
                 front.reading,
-                unsealed.keySet().stream()
-                        .sorted()
-                        .map(lane -> new SentOffsets.End(lane, unsealed.get(lane)))
+                unsealed.entrySet().stream()
+                        .sorted(Map.Entry.comparingByKey())
+                        .map(end -> new SentOffsets.End(end.getKey(), end.getValue()))
                         .toList());
         unsealed.clear();
         List<SentOffsets> all = news.addedTo(sealed, hasLeads);
