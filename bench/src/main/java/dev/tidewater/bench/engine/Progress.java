@@ -25,6 +25,8 @@ public record Progress(
 
     public static final String MOVED_BYTES = "moved bytes";
 
+    public static final String MISSES = "cache misses";
+
     /** The counter of misses for which a whole range had to wait. */
     public static final String STOPPING_MISSES = "misses that stopped a range";
 

@@ -32,7 +32,7 @@ final class Tidewater implements Engine, Operations {
             Map.entry("moved_bytes", Progress.MOVED_BYTES),
             Map.entry("first_touch_fetches", "first-touch fetches"),
             Map.entry("commits_before_landing", "commits before landing"),
-            Map.entry("misses", "cache misses"),
+            Map.entry("misses", Progress.MISSES),
             Map.entry("stopping_misses", Progress.STOPPING_MISSES),
             Map.entry("twin_reads", "twin reads"));
 

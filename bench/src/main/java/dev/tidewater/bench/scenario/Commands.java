@@ -33,6 +33,7 @@ public final class Commands {
                         new QuarterHour(),
                         new BillingRun(),
                         new Aged(),
+                        new Misses(),
                         new Upkeep(),
                         new Moves(),
                         new Moves.Small(),
