@@ -19,10 +19,10 @@ import picocli.CommandLine.Option;
         name = "misses",
         description = "One worker's processor time for an event, on a fast clock and under bursts of old readings.")
 final class Misses extends Scenario {
-    @Option(names = "--each", defaultValue = "2s", description = "How long a quarter hour lasts on the fast clock.")
+    @Option(names = "--each", defaultValue = "1s", description = "How long a quarter hour lasts on the fast clock.")
     Duration each;
 
-    @Option(names = "--bursts", defaultValue = "400", description = "Meters a second that send 28 old readings.")
+    @Option(names = "--bursts", defaultValue = "250", description = "Meters a second that send 28 old readings.")
     double bursts;
 
     @Override
@@ -34,10 +34,11 @@ final class Misses extends Scenario {
                 Map.entry("--import", "true"),
                 Map.entry("--rate", "15000"),
                 Map.entry("--worker-heap", "700m"),
+                Map.entry("--set", "cache-bytes=125MiB"),
                 Map.entry("--pin", "true"),
-                Map.entry("--worker-cores", "2"),
-                Map.entry("--warm-up", "50s"),
-                Map.entry("--steady", "30s"),
+                Map.entry("--worker-cores", "1"),
+                Map.entry("--warm-up", "60s"),
+                Map.entry("--steady", "20s"),
                 Map.entry("--relay", "false"),
                 Map.entry("--bill", "2000"));
     }
@@ -46,6 +47,12 @@ final class Misses extends Scenario {
     void validate() {
         super.validate();
         Options.require(each.toSeconds() > 0 && bursts > 0, "--each must be at least 1s, and --bursts positive");
+    }
+
+    /** So that the compiler has a core, as it has had in a job that has run for a day. */
+    @Override
+    boolean pinsAfterWarmUp() {
+        return true;
     }
 
     @Override
@@ -57,24 +64,25 @@ final class Misses extends Scenario {
     void play(Run run) throws InterruptedException {
         run.announce(run.narrator().warmUp());
         run.load().give(new Cue.Live(run.nextMicros(), options.rate));
-        var _ = passQuarterHours(run, options.warmUp, Kind.WARM_UP);
+        var _ = passQuarterHours(run, options.warmUp);
+        run.pin();
 
         run.announce("Measuring a fast clock");
-        note(run, "a fast clock", passQuarterHours(run, options.steady, Kind.HOLD));
+        note(run, "a fast clock", passQuarterHours(run, options.steady));
 
         run.announce("Bursts begin");
         run.load().give(new Cue.Surges(Surge.LATE_READINGS, run.nextMicros(), bursts));
         run.watch("lead-in", Kind.WARM_UP, options.steady.dividedBy(2));
         run.announce("Measuring bursts");
-        note(run, "bursts", List.of(run.watch("bursts", Kind.HOLD, options.steady)));
+        note(run, "bursts", List.of(run.watch("bursts", Kind.WARM_UP, options.steady)));
         run.load().give(new Cue.Calm());
     }
 
-    private List<Stretch> passQuarterHours(Run run, Duration length, Kind kind) throws InterruptedException {
+    private List<Stretch> passQuarterHours(Run run, Duration length) throws InterruptedException {
         List<Stretch> quarterHours = new ArrayList<>();
         while (quarterHours.size() < Math.max(1, length.dividedBy(each))) {
             run.load().give(new Cue.QuarterHour(run.nextMicros()));
-            quarterHours.add(run.watch("a quarter hour", kind, each));
+            quarterHours.add(run.watch("a quarter hour", Kind.WARM_UP, each));
         }
         return quarterHours;
     }

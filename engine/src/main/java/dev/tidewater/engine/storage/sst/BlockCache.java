@@ -131,6 +131,10 @@ final class BlockCache {
         }
     }
 
+    boolean hasRoomFor(long bytes) {
+        return bytes + ENTRY_OVERHEAD_BYTES <= freeBytes();
+    }
+
     long freeBytes() {
         return limitBytes - heldBytes.get();
     }

@@ -10,15 +10,17 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers one query from layers.
  *
  * @param stateMark the filters' mark for the state that is asked for; the key's own if the query spans states
  * @param limit how far the answer may reach: layers that a filter ruled out say nothing about later states
+ * @param numbers null unless it starts at a numbered entry
  * @param hasAllLayers whether a key that none of the layers holds has no state at all
  */
-record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] limit, boolean hasAllLayers) {
+record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] limit, @Nullable NumberedNames numbers, boolean hasAllLayers) {
     /** Deletions do not count towards a page's size, so something else has to bound the work. */
     private static final int MAX_DELETIONS = 1 << 20;
 
@@ -39,50 +41,52 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
             byte[] endOfState = CellNames.endOfState(from);
             if (CellNames.compare(query.until(), endOfState) <= 0) {
                 return new Lookup(
-                        query, key, keyMark, BloomFilter.markOf(keyMark, from, stateLength), endOfState, true);
+                        query, key, keyMark, BloomFilter.markOf(keyMark, from, stateLength), endOfState, NumberedNames.from(key.hash(), from), true);
             }
         }
-        return new Lookup(query, key, keyMark, keyMark, CellNames.LAST, true);
+        return new Lookup(query, key, keyMark, keyMark, CellNames.LAST, null, true);
     }
 
     /** For layers that tell the whole truth only up to a name. */
     Lookup notBeyond(byte[] name) {
-        return new Lookup(query, key, keyMark, stateMark, CellNames.earlier(limit, name), false);
+        return new Lookup(query, key, keyMark, stateMark, CellNames.earlier(limit, name), numbers, false);
     }
 
     /** Returns an unbroken row of pages of about so many bytes. */
     List<Page> readFrom(List<SstReader> newestFirst, int pageBytes) throws IOException {
-        return readFrom(newestFirst, pageBytes, horizon());
+        byte[][] ceilings = new byte[newestFirst.size()][];
+        byte[] horizon = horizon();
+        int layersToMerge = 0;
+        for (int i = 0; i < ceilings.length; i++) {
+            SstReader reader = newestFirst.get(i);
+            ceilings[i] = reader.layer().slice().contains(key.hash()) ? ceilingIn(reader) : CellNames.LAST;
+            // Of values, the newest run that has one answers alone.
+            if (isOfEntries(reader) && CellNames.compare(ceilings[i], horizon) < 0) {
+                reader.requireTimeFor(++layersToMerge);
+            }
+        }
+        return readFrom(newestFirst, ceilings, pageBytes, horizon);
     }
 
     /** Makes the first reads that it will need of one layer, which that layer's reader and the cache then remember. */
     void prefetch(SstReader reader) throws IOException {
-        if (reader.root().names().mayHold(query.from(), horizon()) && !query.backward()) {
+        if (CellNames.compare(ceilingIn(reader), horizon()) < 0 && !query.backward()) {
             new KeyScan(reader, 0, this).seek();
         }
-    }
-
-    /** The layers of entries that its names do not rule out, newest first. Of values, the newest run that has one answers alone. */
-    List<SstReader> layersToMerge(List<SstReader> newestFirst) throws IOException {
-        List<SstReader> found = new ArrayList<>();
-        byte[] horizon = horizon();
-        for (SstReader reader : newestFirst) {
-            if (reader.layer().run().family() == ColumnFamily.ENTRIES
-                    && reader.root().names().mayHold(query.from(), horizon)) {
-                found.add(reader);
-            }
-        }
-        return found;
     }
 
     /** Tells the disk of the first blocks that it will need, and that are unlikely to be in memory. It reads only roots and indexes. */
     void announce(List<SstReader> newestFirst) throws IOException {
         double mostBytesPerHash = 0;
-        for (SstReader reader : layersToMerge(newestFirst).reversed()) {
+        byte[] horizon = horizon();
+        for (SstReader reader : newestFirst.reversed()) {
+            if (!isOfEntries(reader) || !reader.root().names().mayHold(query.from(), horizon)) {
+                continue;
+            }
             SstFile run = reader.layer().run();
             double bytesPerHash = (double) run.size() / run.slice().width();
             mostBytesPerHash = Math.max(mostBytesPerHash, bytesPerHash);
-            if (reader.isLocal() && bytesPerHash * THIN_LAYER_RATIO > mostBytesPerHash) {
+            if (reader.isLocal() && bytesPerHash * THIN_LAYER_RATIO > mostBytesPerHash && CellNames.compare(ceilingIn(reader), horizon) < 0) {
                 new KeyScan(reader, 0, this).announce();
             }
         }
@@ -93,25 +97,50 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
         return query.wantedBytes() <= SHORT_PAGE_BYTES ? CellNames.after(query.from()) : query.until();
     }
 
-    /** Passes over the layers that have no cell before a horizon, and reads again with them if the page does reach one. */
-    private List<Page> readFrom(List<SstReader> newestFirst, int pageBytes, byte[] horizon) throws IOException {
+    private static boolean isOfEntries(SstReader reader) {
+        return reader.layer().run().family() == ColumnFamily.ENTRIES;
+    }
+
+    /** A name, not before the query's start, before which a layer has no cell of the key from there on. It reads no data block. */
+    private byte[] ceilingIn(SstReader reader) throws IOException {
+        byte[] ceiling = reader.root().names().ceiling(query.from());
+        return isNear(ceiling) && isOfEntries(reader) && numbers != null
+                ? CellNames.later(ceiling, reader.ceilingOf(key, numbers))
+                : ceiling;
+    }
+
+    /** Whether filters of prefixes can speak for all names from the query's start to beyond this one. */
+    private boolean isNear(byte[] name) {
+        return numbers != null && CellNames.compare(name, numbers.end()) < 0;
+    }
+
+    /**
+     * Passes over the layers that have no cell before a horizon, and reads again with them if the page does reach one.
+     */
+    private List<Page> readFrom(List<SstReader> newestFirst, byte[][] ceilings, int pageBytes, byte[] horizon)
+            throws IOException {
         boolean oneCell = query.aheadBytes() == 0 && Arrays.equals(query.until(), CellNames.after(query.from()));
-        List<KeyScan> scans = new ArrayList<>(newestFirst.size());
+        List<KeyScan> scans = new ArrayList<>();
         CellMerge merge = new CellMerge();
         byte[] reach = limit;
-        List<SstReader> passedOver = new ArrayList<>();
-        for (SstReader reader : newestFirst) {
+        List<SstReader> passedOver = new ArrayList<>(newestFirst.size());
+        for (int i = 0; i < ceilings.length; i++) {
+            SstReader reader = newestFirst.get(i);
+            byte[] ceiling = ceilings[i];
             if (!reader.layer().slice().contains(key.hash())) {
                 continue;
             }
-            byte[] ceiling = reader.root().names().ceiling(query.from());
             if (CellNames.compare(ceiling, horizon) >= 0) {
                 reach = CellNames.earlier(reach, ceiling);
                 passedOver.add(reader);
                 continue;
             }
             KeyScan scan = new KeyScan(reader, scans.size(), this);
-            if (scan.seek()) {
+            boolean hasCell = scan.seek();
+            if (numbers != null && isOfEntries(reader) && !(hasCell && scan.cell.compareTo(numbers.end()) < 0)) {
+                reader.learnLastBlocks();
+            }
+            if (hasCell) {
                 if (oneCell && scan.cell.compareTo(query.from()) == 0) {
                     return List.of(pageOf(scan.cell));
                 }
@@ -129,14 +158,15 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
             return row;
         }
         if (CellNames.compare(reach, query.until()) < 0) {
-            return readFrom(newestFirst, pageBytes, query.until());
+            return readFrom(newestFirst, ceilings, pageBytes, query.until());
         }
         // One late write of any key begins a run just ahead of where all keys walk, and must not cost them their
         // read-ahead.
         boolean lacksReadAhead = merge.hasCell()
                 && CellNames.compare(reach, limit) < 0
                 && query.wants(false, row.getLast().cells().length);
-        return lacksReadAhead ? readFrom(newestFirst, pageBytes, limit) : row;
+        byte[] further = numbers != null && isNear(reach) ? numbers.end() : limit;
+        return lacksReadAhead ? readFrom(newestFirst, ceilings, pageBytes, further) : row;
     }
 
     /** Worth asking, since a key that is known to be new has no more misses. */

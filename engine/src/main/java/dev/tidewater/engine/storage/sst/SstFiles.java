@@ -47,9 +47,6 @@ public final class SstFiles {
     /** A long answer is cut here, so that the loop can take most of its pages as they are. */
     private static final int SCAN_PAGE_BYTES = 4096;
 
-    /** To read more costs the loop as much as to park the call, and is in vain if the last of them is not in memory. */
-    private static final int MAX_LAYERS_AT_ONCE = 3;
-
     private static final int MILESTONES = 32;
 
     private final Disk disk;
@@ -57,14 +54,16 @@ public final class SstFiles {
     private final Copies copies;
     private final BlockCache cache;
     private final BlockCache entryFilters;
+    private final BlockCache prefixFilters;
     private volatile boolean filtersEntries = true;
 
-    /** The cache holds roots, indexes, and data blocks that came from the store. Filters of entries may take as much again, and lend it what they leave. */
+    /** The cache holds roots, indexes, and data blocks that came from the store. Filters of entries may take as much again, and lend it what they leave. Filters of prefixes may take a quarter. */
     public SstFiles(Disk disk, ObjectStore store, int blockBytes, long cacheBytes) {
         this.disk = disk;
         this.blockBytes = blockBytes;
         this.copies = new Copies(disk, store);
         this.entryFilters = new BlockCache(cacheBytes);
+        this.prefixFilters = new BlockCache(cacheBytes / 4);
         this.cache = new BlockCache(cacheBytes, entryFilters::freeBytes);
     }
 
@@ -160,12 +159,10 @@ public final class SstFiles {
         SstReader.Allowance allowance = new SstReader.Allowance();
         List<SstReader> readers = new ArrayList<>();
         for (SstView layer : layersOf(query, newestFirst)) {
-            readers.add(new SstReader(layer, copies, cache, entryFilters, true, allowance));
+            readers.add(new SstReader(layer, copies, cache, entryFilters, prefixFilters, true, allowance));
         }
         try {
-            boolean isDeep = readers.size() > MAX_LAYERS_AT_ONCE
-                    && Lookup.of(query).layersToMerge(readers).size() > MAX_LAYERS_AT_ONCE;
-            return isDeep ? List.of() : readFrom(readers, query, SCAN_PAGE_BYTES);
+            return readFrom(readers, query, SCAN_PAGE_BYTES);
         } catch (SstReader.NotCached | IOException e) {
             return List.of();
         }
@@ -362,6 +359,7 @@ public final class SstFiles {
         copies.forget(name);
         // A filter that these pushed out would not be read again.
         entryFilters.removeAllOf(name);
+        prefixFilters.removeAllOf(name);
     }
 
     /** How many reads have gone to the store. */
@@ -415,6 +413,6 @@ public final class SstFiles {
     }
 
     private SstReader readerOf(SstView layer, boolean nearby) {
-        return new SstReader(layer, copies, cache, entryFilters, nearby && !copies.isLocal(layer), null);
+        return new SstReader(layer, copies, cache, entryFilters, prefixFilters, nearby && !copies.isLocal(layer), null);
     }
 }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class SstReader {
     /** How much a lookup on the loop may still read, in all its layers together. */
     static final class Allowance {
+        /** To read more costs the loop as much as to park the call, and is in vain if the last of them is not in memory. */
+        private static final int MAX_LAYERS = 3;
+
         /** A tenth of a millisecond's work, or two. */
         private int bytesLeft = 128 << 10;
 
@@ -41,12 +44,15 @@ final class SstReader {
     private final Copies copies;
     private final BlockCache cache;
     private final BlockCache entryFilters;
+    private final BlockCache prefixFilters;
     private final boolean cachedOnly;
     private final @Nullable Allowance onLoop;
     private @Nullable Root knownRoot;
     private @Nullable Index lastIndex;
     private int lastSegment;
-    private Extent lastExtent = new Extent(-1, 0);
+    private @Nullable BlockIndex lastDirectory;
+    private int lastPart;
+    private @Nullable Extent lastExtent;
     private List<Block> lastBlocks = List.of();
 
     /**
@@ -58,9 +64,11 @@ final class SstReader {
             Copies copies,
             BlockCache cache,
             BlockCache entryFilters,
+            BlockCache prefixFilters,
             boolean cachedOnly,
             @Nullable Allowance onLoop) {
         this.entryFilters = entryFilters;
+        this.prefixFilters = prefixFilters;
         this.layer = layer;
         this.copies = copies;
         this.cache = cache;
@@ -150,11 +158,56 @@ final class SstReader {
     List<Block> blocks(BlockIndex directory, Parts parts, int wantedBytes) throws IOException {
         Parts batch = limit(directory, parts, wantedBytes);
         Extent extent = extentOf(directory, batch);
-        if (extent.position() != lastExtent.position() || extent.length() != lastExtent.length()) {
+        if (!extent.equals(lastExtent)) {
             lastBlocks = findBlocks(directory, batch, extent);
             lastExtent = extent;
         }
+        lastDirectory = directory;
+        lastPart = batch.from();
         return lastBlocks;
+    }
+
+    /** Throws {@link NotCached} if it is on the loop, and that would have too many layers to read. */
+    void requireTimeFor(int layers) {
+        if (onLoop != null && layers > Allowance.MAX_LAYERS) {
+            throw new NotCached();
+        }
+    }
+
+    /** A name, not before the first of some, before which the key has no entry from there on. It goes by what memory has. */
+    byte[] ceilingOf(Key key, NumberedNames names) throws IOException {
+        Root root = root();
+        Parts segments = root.segments().find(key, names.startOf(0), names.end()).parts();
+        int absent = segments.isEmpty() ? 0 : NumberedNames.PREFIXES;
+        for (int segment = segments.from(); segment < segments.until(); segment++) {
+            Optional<PrefixFilter> filter = prefixFilters.peek(placeOfFilter(root.segments().position(segment)));
+            absent = Math.min(absent, filter.isPresent() ? filter.get().countAbsent(key, names) : 0);
+        }
+        return names.startOf(absent);
+    }
+
+    /** Hears that it has been read in vain. A filter never pushes out another, since a segment's is large and fills slowly. */
+    void learnLastBlocks() {
+        if (lastDirectory == null || !PrefixFilter.isWorthLearning(lastBlocks.getFirst())) {
+            return;
+        }
+        Place<PrefixFilter> place = placeOfFilter(lastDirectory.position(0));
+        PrefixFilter filter = prefixFilters.peek(place).orElse(null);
+        if (filter == null) {
+            long bytes = PrefixFilter.memoryBytes(lastDirectory);
+            if (!prefixFilters.hasRoomFor(bytes)) {
+                return;
+            }
+            filter = new PrefixFilter(lastDirectory);
+            prefixFilters.put(place, filter, bytes);
+        }
+        for (int i = 0; i < lastBlocks.size(); i++) {
+            filter.learn(lastPart + i, lastBlocks.get(i));
+        }
+    }
+
+    private Place<PrefixFilter> placeOfFilter(long segmentPosition) {
+        return placeOf(segmentPosition, PrefixFilter.class);
     }
 
     /** For what {@link #blocks} will soon be asked, of a layer that is on the disk. */
