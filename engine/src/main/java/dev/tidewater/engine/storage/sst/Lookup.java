@@ -25,6 +25,7 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
     private static final int MAX_DELETIONS = 1 << 20;
 
     private static final int SHORT_PAGE_BYTES = 512;
+    private static final int FEW_LAYERS = 3;
 
     /** Each block of a layer that is so much thinner than another is read that much more often, and stays in the page cache. */
     private static final int THIN_LAYER_RATIO = 32;
@@ -57,13 +58,18 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
         byte[][] ceilings = new byte[newestFirst.size()][];
         byte[] horizon = horizon();
         int layersToMerge = 0;
+        int oldest = 0;
         for (int i = 0; i < ceilings.length; i++) {
             SstReader reader = newestFirst.get(i);
             ceilings[i] = reader.layer().slice().contains(key.hash()) ? ceilingIn(reader) : CellNames.LAST;
-            // Of values, the newest run that has one answers alone.
             if (isOfEntries(reader) && CellNames.compare(ceilings[i], horizon) < 0) {
-                reader.requireTimeFor(++layersToMerge);
+                layersToMerge++;
+                oldest = i;
             }
+        }
+        // The oldest is the likeliest not to be in the page cache, and the others would then have been read in vain.
+        if (layersToMerge > FEW_LAYERS && newestFirst.get(oldest).isOnLoop()) {
+            new KeyScan(newestFirst.get(oldest), 0, this).seek();
         }
         return readFrom(newestFirst, ceilings, pageBytes, horizon);
     }

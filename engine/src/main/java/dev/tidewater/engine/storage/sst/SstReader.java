@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class SstReader {
     /** How much a lookup on the loop may still read, in all its layers together. */
     static final class Allowance {
-        /** To read more costs the loop as much as to park the call, and is in vain if the last of them is not in memory. */
-        private static final int MAX_LAYERS = 3;
-
         /** A tenth of a millisecond's work, or two. */
         private int bytesLeft = 128 << 10;
 
@@ -167,11 +164,8 @@ final class SstReader {
         return lastBlocks;
     }
 
-    /** Throws {@link NotCached} if it is on the loop, and that would have too many layers to read. */
-    void requireTimeFor(int layers) {
-        if (onLoop != null && layers > Allowance.MAX_LAYERS) {
-            throw new NotCached();
-        }
+    boolean isOnLoop() {
+        return onLoop != null;
     }
 
     /** A name, not before the first of some, before which the key has no entry from there on. It goes by what memory has. */

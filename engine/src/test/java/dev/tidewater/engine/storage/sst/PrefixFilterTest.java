@@ -29,7 +29,7 @@ class PrefixFilterTest {
     private static final int KEYS = 200;
     private static final List<String> STATES = List.of("a", "ab");
 
-    private final MemoryDisk disk = new MemoryDisk();
+    private final WatchedDisk disk = new WatchedDisk(new MemoryDisk());
     private final MemoryStore store = new MemoryStore();
     private final Map<Integer, NavigableMap<byte[], byte[]>> model = new HashMap<>();
     private final List<SstView> layers = new ArrayList<>();
@@ -42,30 +42,41 @@ class PrefixFilterTest {
     @Test
     void otherKeysLateWritesSoonCostAReadNothing() throws IOException {
         foldHistoryAndLateWrites();
-        assertThat(files.loadAtOnce(layers, readAhead(100))).isEmpty();
 
-        for (int key = 0; key < KEYS; key++) {
-            check(key, files.load(layers, readAhead(key), true));
-        }
-
-        for (int key = 0; key < KEYS; key++) {
-            List<Page> pages = files.loadAtOnce(layers, readAhead(key));
-            assertThat(pages).as("key %d", key).isNotEmpty();
-            assertThat(pages.getFirst().cells()).hasSizeGreaterThanOrEqualTo(200);
-            check(key, pages);
-        }
+        assertThat(readsForAllKeys()).isLessThan(3 * KEYS);
+        assertThat(readsForAllKeys()).isLessThan(KEYS + KEYS / 10);
     }
 
     @Test
-    void filtersTakeNoMoreThanTheirShareOfMemory() throws IOException {
+    void withNoRoomForFiltersEachRunIsRead() throws IOException {
         files = new SstFiles(disk, store, 1024, 1_000);
         foldHistoryAndLateWrites();
 
-        for (int key = 0; key < KEYS; key++) {
-            check(key, files.load(layers, readAhead(key), true));
-        }
+        var _ = readsForAllKeys();
 
-        assertThat(files.loadAtOnce(layers, readAhead(100))).isEmpty();
+        assertThat(readsForAllKeys()).isGreaterThanOrEqualTo(layers.size() * KEYS);
+    }
+
+    @Test
+    void theLoopReadsNoneOfManyRunsIfTheOldestWouldMakeItWait() throws IOException {
+        foldHistoryAndLateWrites();
+        check(0, files.read(layers, new PageQuery(bytesOf(0), CellNames.startOf("a"), nameOf("a", 11), 1 << 10)));
+        disk.cold().add(layers.getLast().run().name());
+        disk.read().clear();
+
+        assertThat(files.loadAtOnce(layers, readAhead(0))).isEmpty();
+
+        assertThat(disk.read()).isEmpty();
+    }
+
+    private int readsForAllKeys() {
+        disk.read().clear();
+        for (int key = 0; key < KEYS; key++) {
+            List<Page> pages = files.loadAtOnce(layers, readAhead(key));
+            assertThat(pages.getFirst().cells()).hasSizeGreaterThanOrEqualTo(200);
+            check(key, pages.getFirst());
+        }
+        return disk.read().size();
     }
 
     /** The numbers lie around zero, the top, and places where a shorter sub-key sorts between two of them. */
@@ -90,7 +101,7 @@ class PrefixFilterTest {
                 List<Page> pages = files.load(layers, query, true);
                 assertThat(query.isAnsweredBy(pages.getFirst().from(), pages.getFirst().until()))
                         .isTrue();
-                check(key, pages);
+                pages.forEach(page -> check(key, page));
             }
         }
     }
@@ -161,11 +172,8 @@ class PrefixFilterTest {
                 files.fold(name, ColumnFamily.ENTRIES, Slice.ALL, groups).orElseThrow()));
     }
 
-    private void check(int key, List<Page> pages) {
-        for (Page page : pages) {
-            assertThat(Cells.describe(page))
-                    .isEqualTo(Cells.describe(model.get(key).subMap(page.from(), page.until())));
-        }
+    private void check(int key, Page page) {
+        assertThat(Cells.describe(page)).isEqualTo(Cells.describe(model.get(key).subMap(page.from(), page.until())));
     }
 
     private static byte[] bytesOf(int key) {

@@ -67,10 +67,9 @@ class SstFilesTest {
 
     @Test
     void aBatchAnnouncesTheVeryBlocksThatItThenReads() throws IOException {
-        List<Extent> announced = new ArrayList<>();
-        List<Extent> read = new ArrayList<>();
+        WatchedDisk watchedDisk = new WatchedDisk(disk);
         List<SstView> layers = List.of(foldAllKeys("history", "slots", SLOTS));
-        SstFiles watched = new SstFiles(new WatchedDisk(disk, announced, read), store, 1024, 1 << 20);
+        SstFiles watched = new SstFiles(watchedDisk, store, 1024, 1 << 20);
         watched.markLocal(layers.getFirst());
         List<PageQuery> queries = List.of(
                 Cells.point("key-7", Cells.name("slots", 500)).withAheadBytes(1),
@@ -78,40 +77,12 @@ class SstFilesTest {
 
         SstFiles.LoadBatch batch = watched.newBatch();
         queries.forEach(query -> batch.announce(layers, query));
-        read.clear();
+        watchedDisk.read().clear();
         for (PageQuery query : queries) {
             assertThat(batch.load(layers, query)).isNotEmpty();
         }
 
-        assertThat(announced).hasSize(2).isSubsetOf(read);
-    }
-
-    private record WatchedDisk(Disk disk, List<Extent> announced, List<Extent> read) implements Disk {
-        @Override
-        public void willRead(String name, long position, int length) {
-            announced.add(new Extent(position, length));
-        }
-
-        @Override
-        public byte[] read(String name, long position, int length) throws IOException {
-            read.add(new Extent(position, length));
-            return disk.read(name, position, length);
-        }
-
-        @Override
-        public void write(String name, long position, byte[] bytes, int length) throws IOException {
-            disk.write(name, position, bytes, length);
-        }
-
-        @Override
-        public void delete(String name) throws IOException {
-            disk.delete(name);
-        }
-
-        @Override
-        public List<String> list() throws IOException {
-            return disk.list();
-        }
+        assertThat(watchedDisk.announced()).hasSize(2).isSubsetOf(watchedDisk.read());
     }
 
     @Test
