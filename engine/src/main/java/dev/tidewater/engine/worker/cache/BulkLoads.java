@@ -7,10 +7,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings a whole map in one load, for a key that keeps missing in it and has many calls waiting.
+ * Brings a whole map in one load, for a key that keeps missing in it in a burst of events.
  *
  * <p>The pages stay beside the cache, and only until those calls have retired. Most of them are read once or never, so they would only
  * push out what is in use. A range whose bulk loads save few misses, because its maps are too large, soon makes hardly any.
@@ -24,6 +26,7 @@ final class BulkLoads {
 
     private static final int MIN_CALLS = 5;
     private static final int MAX_LOAD_BYTES = 1 << 20;
+    private static final int MAX_BYTES_AT_ONCE = 80 << 10;
     private static final int MAX_CREDIT_BYTES = 16 << 20;
 
     /** Lets a range that has given up try again now and then. */
@@ -34,27 +37,20 @@ final class BulkLoads {
     /** What its bulk loads have lately saved, less what they have cost. */
     private long creditBytes = MAX_CREDIT_BYTES;
 
+    /** The key whose map was last loaded at once. Nothing says when its burst is over. */
+    private @Nullable CachedKey latest;
+
     BulkLoads(CacheBudget memory) {
         this.memory = memory;
     }
 
     /** See {@link RangeCache#loadInBulk}. */
     boolean start(RangeCache cache, CachedKey key, PageQuery missed, int calls) {
-        boolean isOfValue = missed.aheadBytes() == 0 && !missed.backward();
-        if (calls < MIN_CALLS || isOfValue || (key.bulk != null && key.bulk.isLoading)) {
-            return false;
-        }
-        if (creditBytes <= 0) {
-            creditBytes += CREDIT_PER_REFUSAL;
-            return false;
-        }
-        OfKey pages = key.bulk == null ? new OfKey(key) : key.bulk;
-        key.bulk = pages;
-        PageQuery query =
-                pages.nextGap(missed.from(), Math.min((long) calls * BYTES_PER_CALL, memory.maxBulkBytes / 2));
+        PageQuery query = calls < MIN_CALLS ? null : nextQuery(key, missed, (long) calls * BYTES_PER_CALL);
         if (query == null) {
             return false;
         }
+        OfKey pages = Objects.requireNonNull(key.bulk);
         pages.isLoading = true;
         memory.bulkRoomBytes -= query.wantedBytes();
         cache.load(key, query, false, loaded -> {
@@ -62,6 +58,47 @@ final class BulkLoads {
             pages.add(LoadedPages.of(loaded));
         });
         return true;
+    }
+
+    /**
+     * For a key that keeps missing while none of its calls waits. To wait, only to learn how many events follow, costs more than a short map does.
+     *
+     * @param loader gives null if it would have to wait, and so does this
+     */
+    @Nullable
+    LoadedPages loadAtOnce(CachedKey key, PageQuery missed, Function<PageQuery, @Nullable LoadedPages> loader) {
+        if (key != latest) {
+            dropLatest();
+            latest = key;
+        }
+        PageQuery query = nextQuery(key, missed, MAX_BYTES_AT_ONCE);
+        LoadedPages loaded = query == null ? null : loader.apply(query);
+        if (loaded != null) {
+            Objects.requireNonNull(key.bulk).add(loaded);
+        }
+        return loaded;
+    }
+
+    void dropLatest() {
+        if (latest != null && !latest.isRetained()) {
+            latest.dropBulk();
+        }
+        latest = null;
+    }
+
+    /** Null if there is nothing to gain. Otherwise the key has a place for the pages. */
+    private @Nullable PageQuery nextQuery(CachedKey key, PageQuery missed, long maxBytes) {
+        boolean isOfValue = missed.aheadBytes() == 0 && !missed.backward();
+        if (isOfValue || (key.bulk != null && key.bulk.isLoading)) {
+            return null;
+        }
+        if (creditBytes <= 0) {
+            creditBytes += CREDIT_PER_REFUSAL;
+            return null;
+        }
+        OfKey pages = key.bulk == null ? new OfKey(key) : key.bulk;
+        key.bulk = pages;
+        return pages.nextGap(missed.from(), Math.min(maxBytes, memory.maxBulkBytes / 2));
     }
 
     /** How far a map has been brought or found in the cache, from its start. */

@@ -34,6 +34,9 @@ public final class CacheBudget implements StateMemory {
     /** More than the events of a step can open, and about a millisecond's work. */
     private static final int KEYS_FLATTENED_PER_SWEEP = 2048;
 
+    /** These lie beside the budget. */
+    private static final int SPARE_ARRAYS_PART = 64;
+
     private final long budgetBytes;
     private final Deque<RangeCache> caches = new ArrayDeque<>();
     private long usedBytes;
@@ -43,6 +46,7 @@ public final class CacheBudget implements StateMemory {
     private final RunAheadBudget runAhead;
     private final ParkedCopies parkedCopies;
 
+    final SpareArrays spareArrays;
     final PageEditor editor = new PageEditor();
     final PageExport export = new PageExport();
     final WorkingSetExport workingSets = new WorkingSetExport();
@@ -54,6 +58,7 @@ public final class CacheBudget implements StateMemory {
 
     public CacheBudget(long budgetBytes) {
         this.budgetBytes = budgetBytes;
+        this.spareArrays = new SpareArrays(budgetBytes / SPARE_ARRAYS_PART);
         this.runAhead = new RunAheadBudget(Math.min(budgetBytes / 2, MAX_RUN_AHEAD_BYTES));
         this.parkedCopies = new ParkedCopies(budgetBytes / 4);
         this.maxBulkBytes = Math.min(budgetBytes / 4, 2 * MAX_RUN_AHEAD_BYTES);
@@ -93,6 +98,10 @@ public final class CacheBudget implements StateMemory {
     @Override
     public double pressure() {
         return (double) usedBytes / budgetBytes;
+    }
+
+    boolean isOverBudget() {
+        return usedBytes > budgetBytes;
     }
 
     boolean isNearlyFull() {

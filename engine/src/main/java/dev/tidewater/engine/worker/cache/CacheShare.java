@@ -25,6 +25,9 @@ final class CacheShare {
     final PageSource source;
     final Loader loader;
     final Deque<CachedKey> openKeys = new ArrayDeque<>();
+    /** Keeps the compiler from dropping reads that only warm the processor's cache. */
+    int touched;
+
     private long usedBytes;
     private boolean closed;
 

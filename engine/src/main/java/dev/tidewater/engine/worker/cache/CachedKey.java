@@ -59,7 +59,7 @@ public final class CachedKey implements KeyHandle {
      */
     private byte largeFlatteningsLeft = MAX_LARGE_FLATTENINGS;
 
-    /** Only while it is retained. */
+    /** Only while it is retained, or for a moment after it was {@linkplain BulkLoads#loadAtOnce loaded at once}. */
     BulkLoads.@Nullable OfKey bulk;
 
     /** See {@link #held}. */
@@ -189,11 +189,17 @@ public final class CachedKey implements KeyHandle {
     /** Opens it. */
     RecentCells pages() {
         if (pages == null) {
-            pages = flat == null ? new RecentCells(1) : FlatPages.open(flat, share.memory.editor.names);
+            pages = flat == null ? new RecentCells(1) : openFlat(flat);
             share.account(pages.footprint());
         }
         listIfOpen();
         return pages;
+    }
+
+    /** Each bound says where the next lies, so the reads would otherwise wait for main memory one after another. */
+    private RecentCells openFlat(byte[] array) {
+        share.touched = FlatPages.touchAll(array);
+        return FlatPages.open(array);
     }
 
     private void listIfOpen() {
@@ -201,6 +207,10 @@ public final class CachedKey implements KeyHandle {
             isListedAsOpen = true;
             share.onOpened(this);
         }
+    }
+
+    boolean isOpenAndSmall() {
+        return pages != null && isFew(pages);
     }
 
     /** Whether it is open, and will need its pages again soon or has promised to keep some. */
@@ -221,12 +231,12 @@ public final class CachedKey implements KeyHandle {
         int bytesBefore = lengthOf(flat);
         if (pages.pageCount() == 0) {
             pages = null;
-            flat = null;
+            dropFlat();
         } else if (isFew(pages) && writeFlat(pages)) {
             bytesBefore += pages.footprint();
             pages = null;
         } else {
-            flat = null;
+            dropFlat();
         }
         share.account(lengthOf(flat) - bytesBefore);
     }
@@ -306,12 +316,17 @@ public final class CachedKey implements KeyHandle {
         if (size > FlatPages.MAX_BYTES || open.pageCount() > FlatPages.MAX_PAGES) {
             largeFlatteningsLeft--;
         }
-        if (flat == null || flat.length < size || flat.length > size + size / 3) {
-            // The slack lets a key grow by some cells before it needs another array.
-            flat = new byte[size + size / 16];
+        if (flat == null || !SpareArrays.fits(flat.length, size)) {
+            dropFlat();
+            flat = share.memory.spareArrays.take(size);
         }
         FlatPages.write(open, flat);
         return true;
+    }
+
+    private void dropFlat() {
+        share.memory.spareArrays.give(flat);
+        flat = null;
     }
 
     private boolean isFew(SortedPages pages) {

@@ -92,7 +92,8 @@ final class Evictor {
                 share.openKeys.add(key);
                 continue;
             }
-            if (!sparesWrites && key.outgrows(ROOMY_KEY_BYTES)) {
+            // The hand would have to open the key again for them.
+            if (!sparesWrites && (share.memory.isOverBudget() ? key.isOpenAndSmall() : key.outgrows(ROOMY_KEY_BYTES))) {
                 evictPassedPages(key);
             }
             key.flatten();

@@ -106,7 +106,7 @@ final class FlatPages {
     }
 
     /** Copies the pages out. The array is left as it is. */
-    static RecentCells open(byte[] flat, SharedNames names) {
+    static RecentCells open(byte[] flat) {
         RecentCells pages = new RecentCells(pageCount(flat));
         int headers = shortAt(flat, HEADERS_START);
         int at = headersEnd(flat);
@@ -114,10 +114,10 @@ final class FlatPages {
         for (int header = headers; header < headersEnd(flat); header += HEADER_BYTES) {
             byte[] from = until;
             if (from == null || (flat[header + FLAGS] & ADJOINS) == 0) {
-                from = names.share(flat, at + Short.BYTES, shortAt(flat, at));
+                from = copyOfBound(flat, at);
                 at += Short.BYTES + from.length;
             }
-            until = names.share(flat, at + Short.BYTES, shortAt(flat, at));
+            until = copyOfBound(flat, at);
             at += Short.BYTES + until.length;
             byte[] cells = Arrays.copyOfRange(flat, at, at + shortAt(flat, header + CELLS_LENGTH));
             at += cells.length;
@@ -128,7 +128,7 @@ final class FlatPages {
             if (flat[at] > 0) {
                 int cell = at + 1 + flat[at];
                 CachedPage page = pages.at((shortAt(flat, cell + CELL_HEADER) - headers) / HEADER_BYTES);
-                pages.set(slot, names.share(flat, at + 1, flat[at]), page, placeOf(flat, cell));
+                pages.set(slot, Arrays.copyOfRange(flat, at + 1, cell), page, placeOf(flat, cell));
             }
         }
         return pages;
@@ -158,6 +158,10 @@ final class FlatPages {
                     (flags & ON_THE_WAY) != 0));
         }
         return views;
+    }
+
+    private static byte[] copyOfBound(byte[] flat, int at) {
+        return Arrays.copyOfRange(flat, at + Short.BYTES, at + Short.BYTES + shortAt(flat, at));
     }
 
     private static Part boundAt(byte[] flat, int at) {

@@ -158,14 +158,20 @@ public final class RangeCache implements StateBackend {
         }
     }
 
-    /** Null if the call must wait. Only a call that waits finds its key's later events, which {@link BulkLoads} may serve with one read. */
+    /** Null if the call must wait. One that waits finds its key's later events, for which {@link BulkLoads} may bring a larger map. */
     private @Nullable LoadedPages loadAtOnce(CachedKey key, PageQuery query, boolean mustCache) {
-        if (isClosed() || loadToJoin(key, query) != null || readAhead.beginsABurst(key.hash)) {
+        if (isClosed() || loadToJoin(key, query) != null) {
             return null;
         }
-        PageQuery extended = readAhead.extend(key.hash, query);
-        List<Page> pages = share.source.loadAtOnce(extended, key.hash, key.pageCount() == 0);
-        return pages.isEmpty() ? null : take(key, mustCache, extended, pages);
+        if (readAhead.beginsABurst(key.hash)) {
+            return mustCache ? null : bulkLoads.loadAtOnce(key, query, gap -> readAtOnce(key, gap, false));
+        }
+        return readAtOnce(key, readAhead.extend(key.hash, query), mustCache);
+    }
+
+    private @Nullable LoadedPages readAtOnce(CachedKey key, PageQuery query, boolean mustCache) {
+        List<Page> pages = share.source.loadAtOnce(query, key.hash, key.pageCount() == 0);
+        return pages.isEmpty() ? null : take(key, mustCache, query, pages);
     }
 
     /** The writes of a key that has been in memory before may all have left it. */
@@ -408,16 +414,19 @@ public final class RangeCache implements StateBackend {
 
     @Override
     public void tick() {
+        bulkLoads.dropLatest();
         prefetches.catchUp();
     }
 
     @Override
     public void freeze() {
+        bulkLoads.dropLatest();
         prefetches.clear();
     }
 
     @Override
     public void close() {
+        bulkLoads.dropLatest();
         share.close();
         frozenCaches.clear();
         memory.unregister(this);

@@ -33,31 +33,22 @@ final class SharedNames {
         if (name.length > LONGEST_SHARED_BYTES) {
             return name;
         }
-        int slot = slotOf(name, 0, name.length);
+        int slot = slotOf(name);
         if (!Arrays.equals(recent[slot], name)) {
             recent[slot] = name;
         }
         return recent[slot];
     }
 
-    /** The same for a name that lies in a larger array. */
-    byte[] share(byte[] bytes, int start, int length) {
-        byte[] known = recent[slotOf(bytes, start, length)];
-        return Arrays.equals(known, 0, known.length, bytes, start, start + length)
-                ? known
-                : share(Arrays.copyOfRange(bytes, start, start + length));
-    }
-
-    private int slotOf(byte[] bytes, int start, int length) {
-        long hash = length;
-        int end = start + length;
-        if (length < Long.BYTES) {
-            for (int i = start; i < end; i++) {
-                hash = hash << Byte.SIZE | (bytes[i] & 0xFF);
+    private int slotOf(byte[] name) {
+        long hash = name.length;
+        if (name.length < Long.BYTES) {
+            for (byte next : name) {
+                hash = hash << Byte.SIZE | (next & 0xFF);
             }
         } else {
             // Names differ in their state, which comes first, and in the end of their sub-key.
-            hash += (long) LONG.get(bytes, start) * MIX + (long) LONG.get(bytes, end - Long.BYTES);
+            hash += (long) LONG.get(name, 0) * MIX + (long) LONG.get(name, name.length - Long.BYTES);
         }
         return (int) ((hash * MIX) >>> (Long.SIZE - SLOT_BITS));
     }

@@ -16,6 +16,7 @@ import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.engine.worker.state.Loaded;
+import dev.tidewater.engine.worker.state.PageSource;
 import dev.tidewater.engine.worker.state.WorkingSetPart;
 import dev.tidewater.engine.worker.state.WriteSet;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,7 +46,7 @@ class RangeCacheTest {
     private final List<Runnable> answers = new ArrayList<>();
     private final List<PageQuery> queries = new ArrayList<>();
     private final CacheBudget memory = new CacheBudget(20_000);
-    private final RangeCache cache = new RangeCache(memory, this::load);
+    private final RangeCache cache = new RangeCache(memory, new Source());
     private final StateAccess access = new StateAccess(new StateAccess.Shared(), this::await);
     private List<TreeMap<byte[], byte[]>> snapshot = emptyKeys();
     private Random random = new Random(0);
@@ -52,6 +54,19 @@ class RangeCacheTest {
     private CachedKey running;
     private boolean answersInFull;
     private int loads;
+    private int percentAtOnce;
+
+    private final class Source implements PageSource {
+        @Override
+        public void load(PageQuery query, int hash, boolean first, Consumer<List<Page>> then) {
+            RangeCacheTest.this.load(query, hash, first, then);
+        }
+
+        @Override
+        public List<Page> loadAtOnce(PageQuery query, int hash, boolean first) {
+            return percentAtOnce > 0 && random.nextInt(100) < percentAtOnce ? List.of(read(query)) : List.of();
+        }
+    }
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
@@ -78,6 +93,60 @@ class RangeCacheTest {
         assertThat(memory.pressure()).isLessThanOrEqualTo(1);
         cache.close();
         assertThat(memory.usedBytes()).isZero();
+    }
+
+    /** A map that has been loaded at once outlives its call, and must not outlive a write that is evicted. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void showsEveryWriteInBurstsThatLoadAtOnce(long seed) {
+        random = new Random(seed);
+        percentAtOnce = 97;
+        storeEntries(0, 1_000);
+        TreeMap<Long, String> model = new TreeMap<>();
+        LongStream.range(0, 1_000).forEach(at -> model.put(at, "entry " + at));
+        for (int event = 0; event < 5_000; event++) {
+            long at = random.nextInt(300);
+            String value = "written in " + event;
+            call(0, state -> {
+                assertThat(state.state(MAP).get(at + 1)).isEqualTo(model.get(at + 1));
+                assertThat(state.state(MAP).entries(at, at + 3))
+                        .isEqualTo(List.copyOf(model.subMap(at, at + 3).entrySet()));
+                state.state(MAP).put(at, value);
+                return true;
+            });
+            model.put(at, value);
+            if (random.nextInt(3) == 0) {
+                takeSnapshot();
+                // The sweep must free a quarter of what the key has.
+                long excess = 20_000 - memory.usedBytes() * 3 / 4;
+                memory.account(excess);
+                memory.sweep();
+                memory.account(-excess);
+            }
+            if (random.nextInt(100) == 0) {
+                cache.tick();
+            }
+        }
+
+        cache.close();
+        assertThat(memory.bulkRoomBytes).isEqualTo(memory.maxBulkBytes);
+    }
+
+    @Test
+    void aBurstOverAShortMapNeitherWaitsNorLoadsEachEntry() {
+        percentAtOnce = 100;
+        answersInFull = true;
+        storeEntries(0, 150);
+
+        for (long left = 149; left >= 0; left -= 3) {
+            long at = left;
+            String value = call(0, state -> state.state(MAP).get(at));
+            assertThat(value).isEqualTo("entry " + at);
+        }
+
+        assertThat(loads).isLessThan(10);
+        cache.tick();
+        assertThat(memory.bulkRoomBytes).isEqualTo(memory.maxBulkBytes);
     }
 
     @Test
@@ -490,7 +559,7 @@ class RangeCacheTest {
 
     private <T> T call(int index, Function<KeyState, T> function) {
         running = keyOf(index);
-        running.setRetained(true);
+        running.setRetained(percentAtOnce == 0);
         access.begin(running, null, false);
         T result = function.apply(access);
         WriteSet writes = access.writes();
@@ -502,7 +571,9 @@ class RangeCacheTest {
             current.get(index).compute(writes.name(i), (name, old) -> value);
         }
         cache.apply(running, writes, commit);
-        running.setRetained(false);
+        if (running.isRetained()) {
+            running.setRetained(false);
+        }
         memory.sweep();
         return result;
     }
@@ -510,6 +581,7 @@ class RangeCacheTest {
     /** Does what the loop would while a call is parked: other loads end in any order, and memory is swept. */
     private Loaded await(PageQuery query) {
         List<Loaded> loaded = new ArrayList<>();
+        running.setRetained(true);
         cache.load(running, query, false, loaded::add);
         while (loaded.isEmpty()) {
             answers.remove(random.nextInt(answers.size())).run();
@@ -542,6 +614,11 @@ class RangeCacheTest {
     }
 
     private void load(PageQuery query, int hash, boolean first, Consumer<List<Page>> then) {
+        Page page = read(query);
+        answers.add(() -> then.accept(List.of(page)));
+    }
+
+    private Page read(PageQuery query) {
         loads++;
         CellWriter cells = new CellWriter();
         byte[] until = CellNames.LAST;
@@ -563,8 +640,7 @@ class RangeCacheTest {
             }
             cells.add(cell.getKey(), cell.getKey().length, cell.getValue(), 0, cell.getValue().length);
         }
-        Page page = new Page(from, until, cells.toArray());
-        answers.add(() -> then.accept(List.of(page)));
+        return new Page(from, until, cells.toArray());
     }
 
     private void takeSnapshot() {
