@@ -90,6 +90,7 @@
 - [Ownership first, state later: lazy post-copy](decisions/lazy-post-copy.md)
 - [Leaps in event time](decisions/leaps-in-event-time.md)
 - [A load generator that checks everything and stays out of the way](decisions/load-generator.md)
+- [Local misses: a fast clock, and bursts](decisions/local-misses.md)
 - [A worker with a million keys loses its disk](decisions/lost-disks.md)
 - [How many pacers, prefetchers and watchers remain](decisions/mechanisms-that-remain.md)
 - [Mending one key](decisions/mends.md)

@@ -98,8 +98,9 @@ final class Misses extends Scenario {
             cpuSeconds += stretch.cost().workerCpuSeconds();
             misses += stretch.counters().getOrDefault(Progress.MISSES, 0L);
         }
-        String figures =
-                format("%s: %.0f events/s, with %.2f misses and %.1f µs of the worker's for each", name, events / seconds, misses / events, 1e6 * cpuSeconds / events);
+        String figures = format(
+                "%s: %.0f events/s, with %.2f misses and %.1f µs of the worker's for each",
+                name, events / seconds, misses / events, 1e6 * cpuSeconds / events);
         run.announce(figures);
         run.note(figures);
     }

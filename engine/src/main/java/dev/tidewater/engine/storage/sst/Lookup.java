@@ -20,7 +20,14 @@ import org.jspecify.annotations.Nullable;
  * @param numbers null unless it starts at a numbered entry
  * @param hasAllLayers whether a key that none of the layers holds has no state at all
  */
-record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] limit, @Nullable NumberedNames numbers, boolean hasAllLayers) {
+record Lookup(
+        PageQuery query,
+        Key key,
+        long keyMark,
+        long stateMark,
+        byte[] limit,
+        @Nullable NumberedNames numbers,
+        boolean hasAllLayers) {
     /** Deletions do not count towards a page's size, so something else has to bound the work. */
     private static final int MAX_DELETIONS = 1 << 20;
 
@@ -42,7 +49,13 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
             byte[] endOfState = CellNames.endOfState(from);
             if (CellNames.compare(query.until(), endOfState) <= 0) {
                 return new Lookup(
-                        query, key, keyMark, BloomFilter.markOf(keyMark, from, stateLength), endOfState, NumberedNames.from(key.hash(), from), true);
+                        query,
+                        key,
+                        keyMark,
+                        BloomFilter.markOf(keyMark, from, stateLength),
+                        endOfState,
+                        NumberedNames.from(key.hash(), from),
+                        true);
             }
         }
         return new Lookup(query, key, keyMark, keyMark, CellNames.LAST, null, true);
@@ -92,7 +105,9 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
             SstFile run = reader.layer().run();
             double bytesPerHash = (double) run.size() / run.slice().width();
             mostBytesPerHash = Math.max(mostBytesPerHash, bytesPerHash);
-            if (reader.isLocal() && bytesPerHash * THIN_LAYER_RATIO > mostBytesPerHash && CellNames.compare(ceilingIn(reader), horizon) < 0) {
+            if (reader.isLocal()
+                    && bytesPerHash * THIN_LAYER_RATIO > mostBytesPerHash
+                    && CellNames.compare(ceilingIn(reader), horizon) < 0) {
                 new KeyScan(reader, 0, this).announce();
             }
         }

@@ -171,10 +171,12 @@ final class SstReader {
     /** A name, not before the first of some, before which the key has no entry from there on. It goes by what memory has. */
     byte[] ceilingOf(Key key, NumberedNames names) throws IOException {
         Root root = root();
-        Parts segments = root.segments().find(key, names.startOf(0), names.end()).parts();
+        Parts segments =
+                root.segments().find(key, names.startOf(0), names.end()).parts();
         int absent = segments.isEmpty() ? 0 : NumberedNames.PREFIXES;
         for (int segment = segments.from(); segment < segments.until(); segment++) {
-            Optional<PrefixFilter> filter = prefixFilters.peek(placeOfFilter(root.segments().position(segment)));
+            Optional<PrefixFilter> filter =
+                    prefixFilters.peek(placeOfFilter(root.segments().position(segment)));
             absent = Math.min(absent, filter.isPresent() ? filter.get().countAbsent(key, names) : 0);
         }
         return names.startOf(absent);

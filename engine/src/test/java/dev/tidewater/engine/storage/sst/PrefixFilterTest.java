@@ -90,8 +90,8 @@ class PrefixFilterTest {
             fold(_ -> someCells(random, base));
             if (step % 4 == 3) {
                 List<SstView> inputs = layers.subList(0, 2);
-                SstFile merged =
-                        files.merge("merged-" + step, inputs, false, () -> false).orElseThrow();
+                SstFile merged = files.merge("merged-" + step, inputs, false, () -> false)
+                        .orElseThrow();
                 inputs.clear();
                 layers.addFirst(SstView.of(merged));
             }
@@ -99,7 +99,8 @@ class PrefixFilterTest {
                 int key = random.nextInt(KEYS);
                 PageQuery query = someQuery(random, key, base);
                 List<Page> pages = files.load(layers, query, true);
-                assertThat(query.isAnsweredBy(pages.getFirst().from(), pages.getFirst().until()))
+                assertThat(query.isAnsweredBy(
+                                pages.getFirst().from(), pages.getFirst().until()))
                         .isTrue();
                 pages.forEach(page -> check(key, page));
             }

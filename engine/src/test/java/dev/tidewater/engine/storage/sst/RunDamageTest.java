@@ -141,8 +141,8 @@ class RunDamageTest {
 
     /** Also collects the root and the indexes. */
     private List<Extent> allBlocks(List<Extent> directories) throws IOException {
-        SstReader reader =
-                new SstReader(layer, new Copies(disk, store), new BlockCache(0), new BlockCache(0), new BlockCache(0), false, null);
+        SstReader reader = new SstReader(
+                layer, new Copies(disk, store), new BlockCache(0), new BlockCache(0), new BlockCache(0), false, null);
         Root root = reader.root();
         assertThat(root.segments().size()).isGreaterThan(1);
         List<Extent> extents = new ArrayList<>(List.of(SstFiles.rootOf(layer.run())));
