@@ -861,6 +861,7 @@
 - [TG3b, TG4b. A job that ends at a time loses the keys of a compacted topic](bugs/bug-TG3b-an-end-at-a-time-loses-compacted-keys.md)
 - [TG4. A number in a JSON input passed for a constant of an enum whose codes are letters](bugs/bug-TG4-number-for-an-enum-with-letters.md)
 - [TG5. JSON state with a getter's default and a set blocked its range](bugs/bug-TG5-default-beside-a-set.md)
+- [TG5b. A join that an upgrade adds or replaces gives its backlog no row, if that row is deleted later](bugs/bug-TG5b-a-replaced-join-loses-deleted-rows.md)
 - [TG6. A refusal sent the copy of an input that had grown once into the wrong order](bugs/bug-TG6-one-growth-and-a-clock-that-steps-back.md)
 - [TG7. A job's own function for late events saw a row that a map had changed](bugs/bug-TG7-own-late-function-saw-a-changed-row.md)
 - [TG8. A getter's default blocked its range if Jackson named the property differently](bugs/bug-TG8-default-of-an-oddly-named-field.md)

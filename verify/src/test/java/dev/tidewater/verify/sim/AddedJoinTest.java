@@ -17,6 +17,9 @@ import org.junit.jupiter.api.Test;
 class AddedJoinTest {
     private static final int ROWS = 3_000;
 
+    /** The first code blocks at this use, which so stays in the backlog. */
+    private static final String UNPRICED = "unpriced";
+
     private final StagedChange staged = new StagedChange(job(false), job(true));
     private int uses;
     private boolean hasStalled;
@@ -61,6 +64,23 @@ class AddedJoinTest {
         assertThat(staged.bills).allMatch(bill -> bill.matches("(\\d+)( plan\\1)?"));
     }
 
+    @Test
+    void aUseOfTheBacklogGetsARowThatWasDeletedAfterIt() {
+        staged.start(1);
+        staged.send("plans", "ann", "basic");
+        staged.world.timeline().runFor(2 * Timeline.SECONDS);
+        staged.send("uses", "ann", UNPRICED);
+        staged.world.timeline().runFor(2 * Timeline.SECONDS);
+        staged.send("plans", "ann", null);
+        staged.world.timeline().runFor(2 * Timeline.SECONDS);
+
+        staged.offer(job(true), List.of(), InputStarts.NONE, List.of("new"));
+        staged.completeChange();
+        staged.await("the bill", () -> !staged.bills.isEmpty());
+
+        assertThat(staged.bills).containsExactly(UNPRICED + " basic");
+    }
+
     private static Job job(boolean joins) {
         Pipeline pipeline = new Pipeline();
         Flow<String, String> uses = pipeline.from(Job.reading("uses", Codecs.STRING, Codecs.STRING));
@@ -70,9 +90,16 @@ class AddedJoinTest {
                                         "with-plan",
                                         pipeline.table(Job.reading("plans", Codecs.STRING, Codecs.STRING)),
                                         (use, plan) -> use + " " + plan.orElse("none"))
-                        : uses)
+                        : uses.map(AddedJoinTest::unlessUnpriced))
                 .to(StagedChange.BILLS);
         return pipeline.job();
+    }
+
+    private static String unlessUnpriced(String use) {
+        if (use.equals(UNPRICED)) {
+            throw new IllegalStateException("it needs its plan");
+        }
+        return use;
     }
 
     /** From the table's last row backwards, so the first uses need the rows that are read last. */

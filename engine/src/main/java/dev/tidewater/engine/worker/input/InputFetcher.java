@@ -559,7 +559,9 @@ public final class InputFetcher {
             // The next owner may be of a build that would not guard the tombstone.
             return Long.MAX_VALUE;
         }
-        return needsOnlyLatestRows.test(layout.stageOf(partition))
+        // A change of the graph can bring a table to a stream that is behind, whose events need the rows of their own
+        // times.
+        return needsOnlyLatestRows.test(layout.stageOf(partition)) && !layout.hasChangedGraph()
                 ? inputOf(partition).backlogEndOf(layout.locate(partition).index())
                 : 0;
     }
