@@ -7,6 +7,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,24 +34,34 @@ public final class Continuations {
 
     /** One that is never suspended while it holds a monitor. */
     public static Coroutine of(Runnable code) {
-        return create(code, false);
+        return of(code, () -> false);
+    }
+
+    /** @param isShort answers {@link Coroutine#isCheaperToRepeat} */
+    public static Coroutine of(Runnable code, BooleanSupplier isShort) {
+        return create(code, false, isShort);
     }
 
     /** For code that is known to hold no monitor when it waits. Only samples of its suspensions are checked. */
     public static Coroutine ofTrusted(Runnable code) {
-        return create(code, true);
+        return create(code, true, () -> false);
     }
 
-    private static Coroutine create(Runnable code, boolean isTrusted) {
+    private static Coroutine create(Runnable code, boolean isTrusted, BooleanSupplier isShort) {
         Thread thread = Thread.currentThread();
         if (HANDLES == null) {
             return Coroutine.plain(code, () -> thread.equals(Thread.currentThread()));
         }
-        return new Suspendable(HANDLES.create().apply(code), thread, isTrusted);
+        return new Suspendable(HANDLES.create().apply(code), thread, isTrusted, isShort);
     }
 
     @SuppressWarnings("NullAway") // One is made only if there are handles.
-    private record Suspendable(Object continuation, Thread thread, boolean isTrusted) implements Coroutine {
+    private record Suspendable(Object continuation, Thread thread, boolean isTrusted, BooleanSupplier isShort) implements Coroutine {
+        @Override
+        public boolean isCheaperToRepeat() {
+            return isShort.getAsBoolean();
+        }
+
         @Override
         public boolean isItsThread() {
             return thread.equals(Thread.currentThread());

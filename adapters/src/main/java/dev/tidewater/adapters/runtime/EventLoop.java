@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.ProcessorTime;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -45,6 +46,11 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     private final Consumer<Throwable> onCrash;
     private final Thread thread;
     private final ProcessorMeter processor = new ProcessorMeter();
+
+    /** To find it takes ten times as long as to read a thread's time. */
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+
+    private final ShortRuns shortRuns = new ShortRuns(System::nanoTime);
     private long timersScheduled;
     private long actionStartNanos;
     private volatile long idleNanos;
@@ -70,7 +76,7 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
 
     @Override
     public long cpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return threads.getCurrentThreadCpuTime();
     }
 
     @Override
@@ -85,7 +91,7 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
 
     @Override
     public Coroutine coroutine(Runnable code) {
-        return Continuations.of(code);
+        return Continuations.of(code, shortRuns.begin());
     }
 
     @Override

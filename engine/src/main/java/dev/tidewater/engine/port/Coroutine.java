@@ -13,6 +13,11 @@ public interface Coroutine {
      */
     boolean suspend();
 
+    /** Called by the code itself. Whether to run it again up to here would take less time than to suspend it. It is only advice. */
+    default boolean isCheaperToRepeat() {
+        return false;
+    }
+
     /** Whether the caller is on the thread that runs the code. May be called on any thread. */
     boolean isItsThread();
 

@@ -17,6 +17,7 @@ import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.cell.RangeDeletions;
 import dev.tidewater.engine.worker.state.CallState;
 import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.Loaded;
 import dev.tidewater.engine.worker.state.Pins;
 import dev.tidewater.engine.worker.state.StoredBytes;
 import dev.tidewater.engine.worker.state.Unencoded;
@@ -141,6 +142,11 @@ public final class StateAccess implements CallState {
     public void beginOver(WriteSet earlier) {
         writes.setTo(earlier);
         isOverEarlierWrites = true;
+    }
+
+    @Override
+    public void beginWith(Loaded pages) {
+        loaded = LoadedPages.of(pages);
     }
 
     @Override

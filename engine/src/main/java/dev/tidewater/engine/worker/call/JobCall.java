@@ -98,6 +98,9 @@ public final class JobCall<K, V>
         public Loaded await(PageQuery query) {
             if (peeks) {
                 parking.giveUp(new Outcome.Missed(query));
+            } else if (restarts.mayFollow(access.bytesRead()) && parking.isCheaperToRepeat()) {
+                restarts.await(earlierWrites != null);
+                parking.giveUp(new Outcome.Missed(query));
             }
             parking.await(new Outcome.Missed(query));
             Loaded pages = loaded;
@@ -148,6 +151,7 @@ public final class JobCall<K, V>
     private final ServiceReplies replies = new ServiceReplies();
     private final MetricChanges metrics = new MetricChanges();
 
+    private final Restarts restarts = new Restarts();
     private Loaded loaded = Loaded.NONE;
     private boolean pinning;
     private boolean peeks;
@@ -332,11 +336,17 @@ public final class JobCall<K, V>
         return parking.resume();
     }
 
+    /** Whether a call that has missed can use pages that the cache does not keep. */
+    public boolean takesLoadedPages() {
+        return isParked() || restarts.takesPages();
+    }
+
     public void onLoaded(PageQuery query, Loaded pages) {
-        loaded = isParked() ? pages : Loaded.NONE;
-        if (!isParked() && !peeks) {
+        loaded = takesLoadedPages() ? pages : Loaded.NONE;
+        if (!isParked() && !peeks && !restarts.isAwaited()) {
             pins.removeLimit();
         }
+        restarts.endWait();
         pins.add(Objects.requireNonNull(key), query);
     }
 
@@ -372,7 +382,7 @@ public final class JobCall<K, V>
 
     /** About how much memory it takes while it waits or is done. */
     public long heldBytes() {
-        long read = isParked() ? access.bytesRead() + loaded.bytes() : 0;
+        long read = (isParked() ? access.bytesRead() : 0) + loaded.bytes();
         return read + pins.bytes() + access.writes().bytes() + emissions.bytes() + replies.bytes();
     }
 
@@ -385,6 +395,7 @@ public final class JobCall<K, V>
     public void abandon() {
         parking.abandon();
         replies.clear();
+        restarts.endWait();
         loaded = Loaded.NONE;
     }
 
@@ -392,6 +403,7 @@ public final class JobCall<K, V>
     public void clear() {
         abandon();
         pins.release();
+        restarts.clear();
         pinning = false;
         peeks = false;
         earlierWrites = null;
@@ -691,6 +703,10 @@ public final class JobCall<K, V>
         access.begin(ofKey, pinning ? pins : null, keyIsHot);
         if (earlierWrites != null) {
             access.beginOver(earlierWrites);
+        }
+        if (loaded != Loaded.NONE) {
+            access.beginWith(loaded);
+            loaded = Loaded.NONE;
         }
         if (timers.isUnwinding() && timer == null) {
             var _ = watermarkOfSource().millis();

@@ -91,6 +91,11 @@ final class Parking {
         throwIfAbandoned();
     }
 
+    /** Called from within the code. See {@link Coroutine#isCheaperToRepeat}. */
+    boolean isCheaperToRepeat() {
+        return !abandoned && waitCount == 0 && Objects.requireNonNull(coroutine).isCheaperToRepeat();
+    }
+
     /** Called from within the code. Unwinds it, which is far cheaper than to park a call that will not be resumed. */
     void giveUp(Outcome.Waits waits) {
         if (!abandoned) {

@@ -44,6 +44,9 @@ public interface CallState extends KeyState {
     /** Follows {@link #begin}, and takes an earlier call's writes for its own. They may reach the backend while it is parked. */
     void beginOver(WriteSet earlier);
 
+    /** Follows {@link #begin}, and takes what a load brought for this call's last attempt. The key must not have changed since. */
+    void beginWith(Loaded pages);
+
     /** While this is set, the first read of stored state may miss, but is never answered. Such a call must not be resumed. */
     void peek(boolean onlyPeeks);
 

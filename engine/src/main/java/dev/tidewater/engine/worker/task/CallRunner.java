@@ -300,8 +300,8 @@ final class CallRunner {
         if (pending.sample == null) {
             keysAhead.missesOf(pending.work).onUnforeseenMiss();
         }
-        boolean runsOnce = call.isParked() && !pending.peeks && !pending.rehearses;
-        backend.load(pending.key.cached, query, !runsOnce, pages -> {
+        boolean readsOnce = call.takesLoadedPages() && !pending.peeks && !pending.rehearses;
+        backend.load(pending.key.cached, query, !readsOnce, pages -> {
             if (isStillWaiting(pending, attempt)) {
                 if (pending.sample != null) {
                     pending.sample.onMissAnswered(query, pages);

@@ -46,6 +46,7 @@ public final class SimLoop implements Loop {
     private final Queue<Runnable> heldTraffic = new ArrayDeque<>();
     private final Queue<Runnable> heldBeside = new ArrayDeque<>();
     private double oddsOfPinning;
+    private int pinnedCalls;
     private long clockNanos;
     private long spentUntilNanos = Long.MIN_VALUE;
     private long wallSkewMillis;
@@ -110,13 +111,17 @@ public final class SimLoop implements Loop {
         return new ProcessorTime(deniedNanos, usedNanos, withheldNanos);
     }
 
-    /** Some calls cannot be suspended, as under a native frame, and in some processes none can. */
+    /** Some calls cannot be suspended, as under a native frame, and in some processes none can. Some had rather be repeated. */
     @Override
     public Coroutine coroutine(Runnable code) {
         if (!Continuations.areAvailable()) {
             throw new IllegalStateException("the simulator needs the JVM options " + Continuations.JVM_OPTIONS);
         }
-        return world.dice().chance(oddsOfPinning) ? Coroutine.plain(code) : Continuations.ofTrusted(code);
+        if (!world.dice().chance(oddsOfPinning)) {
+            return Continuations.ofTrusted(code);
+        }
+        boolean isShort = oddsOfPinning < 1 && pinnedCalls++ % 2 == 0;
+        return isShort ? new ShortCoroutine(Coroutine.plain(code)) : Coroutine.plain(code);
     }
 
     public void letEveryCallSuspend() {
