@@ -56,7 +56,8 @@ public final class Continuations {
     }
 
     @SuppressWarnings("NullAway") // One is made only if there are handles.
-    private record Suspendable(Object continuation, Thread thread, boolean isTrusted, BooleanSupplier isShort) implements Coroutine {
+    private record Suspendable(Object continuation, Thread thread, boolean isTrusted, BooleanSupplier isShort)
+            implements Coroutine {
         @Override
         public boolean isCheaperToRepeat() {
             return isShort.getAsBoolean();

@@ -15,10 +15,10 @@ import java.util.concurrent.TimeUnit;
  * an agent may have changed a class. Code that is trusted to hold no monitor gets only those samples.
  */
 final class HeldMonitors {
-    private static final long NANOS_PER_LOOK = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long NANOS_PER_LOOK = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** They are all spent at once when a move or a burst of misses begins, and events wait for that. */
-    private static final long MAX_SAVED_LOOKS = 200;
+    private static final long MAX_SAVED_LOOKS = 50;
 
     private static final StackWalker CLASSES = StackWalker.getInstance(
             EnumSet.of(StackWalker.Option.RETAIN_CLASS_REFERENCE, StackWalker.Option.DROP_METHOD_INFO), 32);

@@ -14,6 +14,17 @@ final class ShortRuns {
 
     private static final int TIMED_AFTER_A_QUESTION = 1024;
 
+    /** With a worker's JVM options, a lambda that captures is allocated by a native call. */
+    private final class Timed implements BooleanSupplier {
+        private final long startNanos = nanos.getAsLong();
+
+        @Override
+        public boolean getAsBoolean() {
+            timeTheNext();
+            return nanos.getAsLong() - startNanos < SUSPENSION_NANOS;
+        }
+    }
+
     private final LongSupplier nanos;
     private final BooleanSupplier untimed = () -> {
         timeTheNext();
@@ -31,11 +42,7 @@ final class ShortRuns {
             return untimed;
         }
         toBeTimed--;
-        long startNanos = nanos.getAsLong();
-        return () -> {
-            timeTheNext();
-            return nanos.getAsLong() - startNanos < SUSPENSION_NANOS;
-        };
+        return new Timed();
     }
 
     private void timeTheNext() {

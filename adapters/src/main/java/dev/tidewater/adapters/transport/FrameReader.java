@@ -21,10 +21,10 @@ final class FrameReader extends ByteToMessageDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(FrameReader.class);
 
     /**
-     * A longer message's array grows as its bytes arrive, so a length alone cannot claim much memory. A usual piece of a move is a
-     * little over 256 KiB, and must fit.
+     * A longer message's array grows as its bytes arrive, so a length alone cannot claim much memory. A piece of a fast move is a
+     * little over 768 KiB, and must fit.
      */
-    private static final int FIRST_ALLOCATION_BYTES = 320 << 10;
+    private static final int FIRST_ALLOCATION_BYTES = 800 << 10;
 
     private final Function<Network.Lane, Inbox> inboxes;
     private final BiConsumer<Channel, Network.Lane> onGreeted;

@@ -3,6 +3,7 @@ package dev.tidewater.engine.wire;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.Optional;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
@@ -28,6 +29,9 @@ public final class ShuffleCompressor {
     /** Longer ones are rare, and would hold up the thread. */
     private static final int MAX_BYTES = 1 << 20;
 
+    /** Of so many bytes a small part is tried first, since most files are compressed already. */
+    private static final int TRIED_FROM_BYTES = 256 << 10;
+
     private static final int MIN_STRIDE = Long.BYTES;
     private static final int MAX_STRIDE = 96;
     private static final int SAMPLES = 4;
@@ -43,6 +47,12 @@ public final class ShuffleCompressor {
     /** Empty unless that saves a fifth. */
     public Optional<byte[]> compress(byte[] bytes) {
         if (bytes.length < MIN_BYTES || bytes.length > MAX_BYTES) {
+            return Optional.empty();
+        }
+        int middle = bytes.length / 2;
+        if (bytes.length >= TRIED_FROM_BYTES
+                && compress(Arrays.copyOfRange(bytes, middle, middle + MIN_BYTES))
+                        .isEmpty()) {
             return Optional.empty();
         }
         int stride = strideOf(bytes);

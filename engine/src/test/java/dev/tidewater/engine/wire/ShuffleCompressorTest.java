@@ -41,6 +41,21 @@ class ShuffleCompressorTest {
     }
 
     @Test
+    void aLargePieceIsJudgedByItsMiddle() {
+        ByteBuffer histories = ByteBuffer.allocate(10 * history().length);
+        while (histories.hasRemaining()) {
+            histories.put(history());
+        }
+        byte[] piece = histories.array();
+        assertThat(receiver.decompress(sender.compress(piece).orElseThrow())).isEqualTo(piece);
+
+        byte[] noise = new byte[20_000];
+        random.nextBytes(noise);
+        histories.put(piece.length / 2 - 100, noise);
+        assertThat(sender.compress(piece)).isEmpty();
+    }
+
+    @Test
     void bytesThatAreCutShortOrClaimTooMuchAreRefused() {
         byte[] good = sender.compress(history()).orElseThrow();
         byte[] huge = good.clone();

@@ -15,6 +15,8 @@ import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.schema.Trust;
@@ -28,6 +30,8 @@ import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import dev.tidewater.engine.worker.call.UnreadKeyFields;
 import dev.tidewater.engine.worker.join.Joins;
+import dev.tidewater.engine.worker.state.WriteSet;
+import dev.tidewater.verify.sim.ports.ShortCoroutine;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
@@ -40,11 +44,13 @@ import org.junit.jupiter.api.Test;
 /** One call on the JVM's own continuations, against a source that never gives more than it is asked for. */
 class ParkedCallTest {
     private static final MapSpec<Long, Long> MAP = new MapSpec<>("map", Codecs.LONG, Codecs.LONG);
+    private static final MapSpec<Long, Long> HISTORY = new MapSpec<>("history", Codecs.LONG, Codecs.LONG);
     private static final int MISSES = 500;
+    private static final int SLOTS = 2000;
 
     private final RangeCache cache = new RangeCache(
             new CacheBudget(1 << 30),
-            (query, _, _, then) -> then.accept(List.of(new Page(query.from(), query.until(), new byte[0]))));
+            (query, _, _, then) -> then.accept(List.of(new Page(query.from(), query.until(), cellsFor(query)))));
     private final CachedKey key = cache.open(Codecs.STRING.encode("key"));
     private int reads;
     private int loads;
@@ -76,6 +82,62 @@ class ParkedCallTest {
 
         assertThat(loads).isEqualTo(MISSES);
         assertThat(reads).isGreaterThan(MISSES * MISSES / 2);
+    }
+
+    @Test
+    void aCallThatIsCheaperToRepeatStartsAgainOnlyAFewTimes() {
+        runToTheEnd(callOf(ParkedCallTest::shortOne, this::readAll));
+
+        assertThat(loads).isEqualTo(MISSES);
+        assertThat(reads).isBetween(MISSES + 1, MISSES + 10);
+    }
+
+    @Test
+    void itLoadsALongScanOnceAndTheCacheNeedNotKeepThat() {
+        List<Integer> sizes = new ArrayList<>();
+        runToTheEnd(callOf(ParkedCallTest::shortOne, context -> {
+            reads++;
+            sizes.add(context.state(HISTORY).entries().size());
+            context.state(MAP).get(1L);
+        }));
+
+        assertThat(reads).isEqualTo(2);
+        assertThat(loads).isEqualTo(2);
+        assertThat(sizes).containsExactly(SLOTS);
+        assertThat(start(callOf(
+                        Continuations::of, context -> context.state(HISTORY).get(5L))))
+                .isInstanceOf(Outcome.Missed.class);
+    }
+
+    /** An event takes effect while the timer that it sets, and that was run over its writes, waits to start again. */
+    @Test
+    void aRestartedScanSeesTheWritesThatItWasFirstRunOver() {
+        WriteSet earlier = oneMoreSlot();
+        JobCall<?, ?> call = callOf(
+                ParkedCallTest::shortOne,
+                context -> reads = context.state(HISTORY).entries().size());
+        call.runOver(earlier);
+        load(call, start(call));
+
+        cache.apply(key, earlier, 1);
+        call.runOver(null);
+        runToTheEnd(call);
+
+        assertThat(reads).isEqualTo(SLOTS + 1);
+    }
+
+    @Test
+    void aRestartThatHasBecomeStaleForgetsItsPages() {
+        JobCall<?, ?> call = callOf(
+                ParkedCallTest::shortOne,
+                context -> reads = context.state(HISTORY).entries().size());
+        load(call, start(call));
+
+        cache.apply(key, oneMoreSlot(), 1);
+        call.abandon();
+        runToTheEnd(call);
+
+        assertThat(reads).isEqualTo(SLOTS + 1);
     }
 
     @Test
@@ -154,12 +216,46 @@ class ParkedCallTest {
 
     private void runToTheEnd(JobCall<?, ?> call) {
         Outcome outcome = start(call);
-        while (outcome instanceof Outcome.Missed(PageQuery query)) {
-            loads++;
-            cache.load(key, query, !call.isParked(), pages -> call.onLoaded(query, pages));
+        while (outcome instanceof Outcome.Missed) {
+            load(call, outcome);
             outcome = call.isParked() ? call.resume() : start(call);
         }
         assertThat(outcome).isEqualTo(Outcome.DONE);
+    }
+
+    private void load(JobCall<?, ?> call, Outcome missed) {
+        PageQuery query = ((Outcome.Missed) missed).query();
+        loads++;
+        cache.load(key, query, !call.takesLoadedPages(), pages -> call.onLoaded(query, pages));
+    }
+
+    private static Coroutine shortOne(Runnable code) {
+        return new ShortCoroutine(Continuations.of(code));
+    }
+
+    private static WriteSet oneMoreSlot() {
+        WriteSet writes = new WriteSet();
+        writes.put(nameOf(SLOTS + 7), Codecs.LONG.encode(0L));
+        return writes;
+    }
+
+    private static byte[] cellsFor(PageQuery query) {
+        CellWriter cells = new CellWriter();
+        for (int slot = 0; slot < SLOTS; slot++) {
+            byte[] name = nameOf(slot);
+            if (CellNames.compare(query.from(), name) <= 0 && CellNames.compare(name, query.until()) < 0) {
+                cells.add(name, name.length, new byte[Long.BYTES], 0, Long.BYTES);
+            }
+        }
+        return cells.toArray();
+    }
+
+    private static byte[] nameOf(long slot) {
+        byte[] start = CellNames.startOf(HISTORY.name());
+        return ByteBuffer.allocate(start.length + Long.BYTES)
+                .put(start)
+                .put(Codecs.LONG.encode(slot))
+                .array();
     }
 
     private Outcome start(JobCall<?, ?> call) {

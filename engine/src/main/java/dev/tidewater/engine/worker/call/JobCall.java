@@ -151,7 +151,7 @@ public final class JobCall<K, V>
     private final ServiceReplies replies = new ServiceReplies();
     private final MetricChanges metrics = new MetricChanges();
 
-    private final Restarts restarts = new Restarts();
+    private final CallRestarts restarts = new CallRestarts();
     private Loaded loaded = Loaded.NONE;
     private boolean pinning;
     private boolean peeks;

@@ -27,11 +27,13 @@ final class BriefRequests {
 
     private final TermContext term;
     private final Loop loop;
+    private final FetchBatching batching;
     private final Map<Address, Unsent> unsent = new LinkedHashMap<>();
     private long nextSendNanos;
     private boolean isSendDue;
 
-    BriefRequests(TermContext term) {
+    BriefRequests(TermContext term, FetchBatching batching) {
+        this.batching = batching;
         this.term = term;
         this.loop = term.ports().loop();
         this.nextSendNanos = loop.nanos();
@@ -44,7 +46,7 @@ final class BriefRequests {
         message.askers.add(then);
         message.keyCount += list.keys().size();
         message.expectedBytes += expectedBytes;
-        if (OnDemandFetcher.fillsAMessage(message.keyCount, message.expectedBytes)) {
+        if (batching.fillsAMessage(message.keyCount, message.expectedBytes)) {
             unsent.remove(owner);
             send(owner, message);
         } else if (!isSendDue) {
@@ -55,7 +57,7 @@ final class BriefRequests {
 
     private void sendAll() {
         isSendDue = false;
-        nextSendNanos = loop.nanos() + OnDemandFetcher.NANOS_BETWEEN_MESSAGES;
+        nextSendNanos = loop.nanos() + FetchBatching.NANOS_BETWEEN_MESSAGES;
         unsent.forEach(this::send);
         unsent.clear();
     }

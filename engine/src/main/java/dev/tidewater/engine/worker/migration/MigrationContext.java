@@ -8,17 +8,21 @@ public record MigrationContext(
         TermContext term,
         JournalReplay replay,
         SpanBudget spans,
+        FetchBatching batching,
         BriefRequests briefs,
         FirstDownload.Budget firstDownloads,
         MigrationThrottle throttle) {
 
     public static MigrationContext open(TermContext term, Topics topics) {
+        MigrationThrottle throttle = new MigrationThrottle(term.ports().loop(), term.settings());
+        FetchBatching batching = new FetchBatching(throttle::idleShare);
         return new MigrationContext(
                 term,
                 new JournalReplay(term.ports(), topics, term.admission().journalId()),
                 new SpanBudget(term.settings()),
-                new BriefRequests(term),
+                batching,
+                new BriefRequests(term, batching),
                 new FirstDownload.Budget(term.settings()),
-                new MigrationThrottle(term.ports().loop(), term.settings()));
+                throttle);
     }
 }

@@ -183,6 +183,11 @@ public final class MigrationThrottle {
         leavesAtNanos = Optional.of(loop.nanos() + patience.toNanos());
     }
 
+    /** The part of the time for which the loop has lately been idle. */
+    double idleShare() {
+        return idleShare;
+    }
+
     /** Whether the loop has lately been idle for at least half of the time. */
     public boolean hasTimeToSpare() {
         return idleShare >= AMPLE_IDLE_SHARE;

@@ -15,21 +15,13 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /**
- * Pulls the pages that events are waiting for from earlier owners. Misses that come close together share a message, and those
+ * Pulls the pages that events are waiting for from earlier owners. Misses that come close together share a message ({@link FetchBatching}), and those
  * that the {@link FetchWindow} has no room for wait here. Those that only want a key's brief share theirs with other ranges ({@link BriefRequests}).
  *
  * <p>A miss stays here until it is answered. If its source hesitates or fails, {@link HedgedReads} also reads it from the runs, and
  * the first answer counts. A source that recovers is asked again for all that is still open.
  */
 final class OnDemandFetcher {
-    private static final int MAX_QUERIES = 256;
-
-    /** A message is read, sent and taken in as a whole. Only small ones let those three steps overlap. */
-    private static final int BYTES_PER_MESSAGE = 128 << 10;
-
-    /** A message costs both ends as much as dozens of queries do. A miss after a quiet time still goes at once. */
-    static final long NANOS_BETWEEN_MESSAGES = 2_000_000;
-
     private static final class Batch {
         final List<RemoteMiss> misses = new ArrayList<>();
         long expectedBytes;
@@ -46,7 +38,7 @@ final class OnDemandFetcher {
     /** Those that no source can be asked for just now. */
     private final List<RemoteMiss> stranded = new ArrayList<>();
 
-    private long nextSendNanos;
+    private long lastSentNanos;
     private boolean isSendDue;
 
     OnDemandFetcher(MigrationContext context, PreviousOwners sources, IntFunction<Optional<Source>> sourceOfHash) {
@@ -55,11 +47,7 @@ final class OnDemandFetcher {
         this.sources = sources;
         this.sourceOfHash = sourceOfHash;
         this.hedges = new HedgedReads(loop, context.term().ports().witness(), unsent);
-        this.nextSendNanos = loop.nanos();
-    }
-
-    static boolean fillsAMessage(int misses, long expectedBytes) {
-        return misses >= MAX_QUERIES || expectedBytes >= BYTES_PER_MESSAGE;
+        this.lastSentNanos = loop.nanos() - FetchBatching.NANOS_BETWEEN_MESSAGES;
     }
 
     void fetch(RemoteMiss miss) {
@@ -97,7 +85,7 @@ final class OnDemandFetcher {
     private void sendSoon() {
         if (!isSendDue && !unsent.isEmpty()) {
             isSendDue = true;
-            loop.schedule(Math.max(0, nextSendNanos - loop.nanos()), this::sendWhatFits);
+            loop.schedule(context.batching().nanosUntilSend(loop.nanos(), lastSentNanos), this::sendWhatFits);
         }
     }
 
@@ -121,7 +109,7 @@ final class OnDemandFetcher {
             batch.misses.add(miss);
             batch.expectedBytes += unsent.expectedBytes(miss);
             window.onAsked(unsent.expectedBytes(miss));
-            if (fillsAMessage(batch.misses.size(), batch.expectedBytes)) {
+            if (context.batching().fillsAMessage(batch.misses.size(), batch.expectedBytes)) {
                 send(source.get(), batch);
                 batches.remove(source.get());
             }
@@ -155,7 +143,7 @@ final class OnDemandFetcher {
             }
             sources.askForBriefs(source, keys, batch.expectedBytes, onEnded);
         } else {
-            nextSendNanos = sentNanos + NANOS_BETWEEN_MESSAGES;
+            lastSentNanos = sentNanos;
             Request.Fetch request = new Request.Fetch(
                     source.epoch(), misses.stream().map(miss -> miss.touch).toList());
             sources.askUrgently(source, request, Response.Pages.class, onEnded);

@@ -458,7 +458,8 @@ public final class RangeState {
             }
             RemoteMiss.Fallback fallback =
                     (isWanted, read, again) -> readRunsOrWait(query, first, isWanted, read, again);
-            RemoteMiss miss = new RemoteMiss(new Request.Touch(query, first), hash, wantsBrief, fallback, loaded);
+            Request.Touch touch = new Request.Touch(context.batching().widen(query), first);
+            RemoteMiss miss = new RemoteMiss(touch, hash, wantsBrief, fallback, loaded);
             if (mayHaveLocally(hash)) {
                 readRuns(
                         query,

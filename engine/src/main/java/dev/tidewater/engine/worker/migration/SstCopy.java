@@ -54,6 +54,14 @@ final class SstCopy {
 
     private static final int REQUESTS_PER_SECOND = 25;
 
+    /** A request to a worker costs a busy loop as much as a chunk's bytes cost other threads. At this rate, larger pieces delay nothing else on the link. */
+    private static final long FAST_BYTES_PER_SECOND = 24 << 20;
+
+    private static final int CHUNKS_PER_FAST_PIECE = 3;
+
+    /** An array of a megabyte would take a whole region of a worker's heap. */
+    private static final int MAX_FAST_PIECE_BYTES = 768 << 10;
+
     private static final int CHECKED_BYTES_PER_TASK = 16 << 20;
     private static final long AWAITED_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -437,9 +445,10 @@ final class SstCopy {
         }
 
         private void copyMore() {
-            int most = route.source().isPresent() ? PIECES_IN_FLIGHT : PIECES_IN_FLIGHT_FROM_STORE;
+            boolean hasSource = route.source().isPresent();
+            int most = hasSource ? PIECES_IN_FLIGHT : PIECES_IN_FLIGHT_FROM_STORE;
             while (inFlight < most && !toCopy.isEmpty()) {
-                copy(route.source().isPresent() ? toCopy.removeFirst() : nextForStore(), bytes -> CopyPlan.NONE);
+                copy(nextPiece(hasSource ? mostBytesFromSource() : mostBytesFromStore()), bytes -> CopyPlan.NONE);
             }
             if (inFlight == 0) {
                 finish();
@@ -449,12 +458,24 @@ final class SstCopy {
             }
         }
 
-        private Extent nextForStore() {
-            long most = isLostWorkingSet()
+        /** What events wait for is packed on the loops, and so stays small. */
+        private long mostBytesFromSource() {
+            boolean isFast = context.throttle().recentBytesPerSecond() >= FAST_BYTES_PER_SECOND;
+            return isFast && !isAwaited()
+                    ? Math.min((long) CHUNKS_PER_FAST_PIECE * chunkBytes(), MAX_FAST_PIECE_BYTES)
+                    : 0;
+        }
+
+        private long mostBytesFromStore() {
+            return isLostWorkingSet()
                     ? chunkBytes()
                     : Math.min(
                             context.throttle().recentBytesPerSecond() / REQUESTS_PER_SECOND,
                             (long) MAX_CHUNKS_PER_REQUEST * chunkBytes());
+        }
+
+        /** Joins neighbours, up to a size. */
+        private Extent nextPiece(long most) {
             Extent piece = toCopy.removeFirst();
             while (!toCopy.isEmpty()
                     && toCopy.getFirst().position() == piece.position() + piece.length()

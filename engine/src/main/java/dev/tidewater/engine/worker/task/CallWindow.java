@@ -67,6 +67,7 @@ final class CallWindow implements StartedCalls {
     private final PendingCalls calls;
     private final KeysAhead keysAhead;
     private final CallRunner runner;
+    private final SourcePlace.Finder places;
     private final int[] nextHashes = new int[EVENTS_PER_SEARCH];
 
     private final Deque<PendingCall> woken = new ArrayDeque<>();
@@ -127,6 +128,10 @@ final class CallWindow implements StartedCalls {
                 calls::followsOnlyEvents,
                 this::isEarly,
                 this::onWoken);
+        this.places = (records, index, watermark) ->
+                taskContext.termContext().features().has(Feature.SOURCE_MARKS)
+                        ? input.placeOf(records, index, watermark)
+                        : SourcePlace.UNKNOWN;
         this.spare = borrowCall();
     }
 
@@ -248,7 +253,9 @@ final class CallWindow implements StartedCalls {
             retired.foreseen = null;
         }
         discard(retired);
-        cancelled.forEach(this::discard);
+        if (!cancelled.isEmpty()) {
+            cancelled.forEach(this::discard);
+        }
         PendingCall next = calls.onKeyChanged(key, retired);
         if (next != null && !next.hasEnded) {
             enqueue(next, eventsToStart);
@@ -365,10 +372,6 @@ final class CallWindow implements StartedCalls {
     }
 
     private JobCall<?, ?> borrowCall() {
-        SourcePlace.Finder places = (records, index, watermark) ->
-                taskContext.termContext().features().has(Feature.SOURCE_MARKS)
-                        ? input.placeOf(records, index, watermark)
-                        : SourcePlace.UNKNOWN;
         JobCall<?, ?> call = taskContext.stages().borrow(partition, undeclared, places);
         call.lookups().serve(lookups);
         call.gateBy(taskContext.termContext().features());

@@ -223,7 +223,9 @@ final class PendingCalls {
             if (keys.remove(pending.key.cached) != null) {
                 pending.key.share.release(pending.key.cached);
             }
-            recordKeyOf(pending.work).ifPresent(recordKeys::remove);
+            if (!isKeyed) {
+                recordKeyOf(pending.work).ifPresent(recordKeys::remove);
+            }
             // The calls of a stage with no state all share one handle.
             pending.key.cached.setRetained(!isKeyed && !isEmpty());
             pending.key.setRehearsal(null);

@@ -4,7 +4,7 @@ package dev.tidewater.engine.worker.call;
  * Most calls miss within microseconds of their start, and to park one costs ten times that. So such a call is unwound, and started again
  * once its pages have come. After a few restarts, or once it has read much, it is parked like any other, so its work stays linear.
  */
-final class Restarts {
+final class CallRestarts {
     private static final int MAX_RESTARTS = 4;
 
     /** The cache does not keep a long scan, so a call that has made one would have to load it again. */
