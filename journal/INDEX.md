@@ -7,6 +7,7 @@
 - [A drain that stays](decisions/a-drain-that-stays.md)
 - [A failover in one round trip to the store](decisions/a-failover-in-one-round-trip.md)
 - [A full cache at a quarter hour](decisions/a-full-cache.md)
+- [A miss in a move](decisions/a-miss-in-a-move.md)
 - [A range in three parts: order, state, and what connects them](decisions/a-range-in-three-parts.md)
 - [An engine that can be simulated](decisions/a-simulated-engine.md)
 - [A slow Kafka makes wider windows, and no gap](decisions/a-slow-kafka-makes-wider-windows.md)
