@@ -465,7 +465,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         if (assignment.layout().hasEnded()) {
             quit(() -> end(Ending.DISMISSED));
         }
-        termContext.features().raiseTo(assignment.layout().featureLevel());
+        termContext.raiseLevelTo(assignment.layout().featureLevel());
 
         termContext.exchange().compressState(Optional.of(ports.tasks()));
         taskContext.skips().update(assignment.remedies(), assignment.hungCalls());

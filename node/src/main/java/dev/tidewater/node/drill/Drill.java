@@ -178,6 +178,7 @@ public final class Drill {
             }
             if (!onlyFailsOver) {
                 RestoreDrill.run(directory.resolve("restore"), this::isRunning);
+                HistoryDrill.run(this::isRunning);
             }
             storeIsWarm = true;
             String why = awaitReasonToEnd();

@@ -131,8 +131,10 @@ public final class Import {
         AtomicLong lastRun = new AtomicLong();
         Supplier<String> names = () -> new SstName(plan.id().instance(), attempt, lastRun.incrementAndGet()).toString();
         for (int lane = 0; lane < count; lane++) {
-            writers.add(new PartitionWriter(
-                    new SstSorter(scratch, store, Settings.DEFAULTS.blockBytes(), bufferBytes, names)));
+            SstSorter sorter = new SstSorter(scratch, store, Settings.DEFAULTS.blockBytes(), bufferBytes, names);
+            // Only a job at this build's highest level can start from an import.
+            sorter.allowDenseBlocks();
+            writers.add(new PartitionWriter(sorter));
         }
         this.lanes = new Lanes("import", count, QUEUE_LENGTH);
         this.uploads = Lanes.pooled("import-upload", count * UPLOADS_PER_LANE);

@@ -10,6 +10,9 @@ import java.util.Arrays;
 /** A reusable cursor over encoded cells. It starts before the first. */
 @SuppressWarnings("MissingImplementsComparable") // A cursor moves, so it has no lasting order.
 public final class CellReader {
+    /** What a {@linkplain #passNeighbours neighbour} has before its value: three lengths, and one byte of its name. */
+    public static final int NEIGHBOUR_HEADER_BYTES = 4;
+
     private static final VarHandle HEADERS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** All of such a header but the byte of the name. */
@@ -76,7 +79,7 @@ public final class CellReader {
     }
 
     public int neighbourBytes() {
-        return 4 + valueLength;
+        return NEIGHBOUR_HEADER_BYTES + valueLength;
     }
 
     /** The last byte of the name of a {@linkplain #passNeighbours neighbour}, unsigned. */
@@ -215,6 +218,16 @@ public final class CellReader {
         return next;
     }
 
+    /** Whether another cell follows in its array. */
+    public boolean hasFollower() {
+        return in.remaining() > 0;
+    }
+
+    /** The most that the name and the value take together, of any cell that {@link CellWriter#addFollowing} copies from here. */
+    public int mostBytesOfAFollower() {
+        return name.length + Byte.MAX_VALUE;
+    }
+
     /**
      * Moves over the cells that follow in the same state, for a caller that copies them as they lie. It takes none that is a
      * deletion or is not before a bound, and no more once it has passed so many bytes. It may stop sooner.
@@ -244,10 +257,14 @@ public final class CellReader {
             if (common <= matched && (matched = matchIfBefore(bytes, at, bound)) < 0) {
                 break;
             }
-            if (common > matched) {
-                at = lastOfSameShape(bytes, at, Math.min(limit - start, maxBytes) + start);
-                sizeAt = at + 2 + suffix;
+            int end = Math.min(limit - start, maxBytes) + start;
+            if (suffix == 1) {
+                int stride = 3 + size;
+                at = endOfNeighbours(bytes, at, stride, end, lastByteBound(common, matched, bound)) - stride;
+            } else if (common > matched) {
+                at = lastOfSameShape(bytes, at, end);
             }
+            sizeAt = at + 2 + suffix;
             for (int i = 0; i < suffix; i++) {
                 name[common + i] = bytes[at + 2 + i];
             }

@@ -44,6 +44,8 @@ public final class CellWriter {
     public void addFollowing(CellReader reader, byte[] bound, int maxSize) {
         int start = reader.end();
         reader.passLiveCells(bound, maxSize - size());
+        // A page ends with one cell more, for which a long one should not have to double.
+        out.reserve(reader.end() - start + (reader.end() - start) / 8);
         out.write(reader.array(), start, reader.end() - start);
         previousLength = reader.nameLength();
         if (previous.length < previousLength) {

@@ -88,6 +88,11 @@ public final class SstSorter implements AutoCloseable {
         this.runNames = runNames;
     }
 
+    /** See {@link SstFiles#allowDenseBlocks}. */
+    public void allowDenseBlocks() {
+        files.allowDenseBlocks();
+    }
+
     /** Adds some cells of one key, which are in order and all of one family. */
     public void add(int bucket, ColumnFamily family, byte[] key, byte[] cells, int offset, int length)
             throws IOException {

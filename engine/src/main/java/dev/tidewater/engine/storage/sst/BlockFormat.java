@@ -10,14 +10,15 @@ import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
 /**
- * How a block lies in a file: {@code PLAIN, content, checksum} or {@code LZ4, content length, compressed, checksum}.
+ * How a block lies in a file: {@code PLAIN, content, checksum}, or {@code kind, content length, compressed, checksum} for LZ4 and for a {@link DenseBlock}.
  * The checksum also covers the file's {@linkplain SstFile#id id} and the block's position, so good bytes in the wrong place fail too. No kind
  * is zero, so a hole in a sparse copy never passes.
  */
 final class BlockFormat {
     private static final int PLAIN = 1;
     private static final int LZ4 = 2;
-    private static final int MAX_LZ4_RATIO = 255;
+    private static final int DENSE = 3;
+    private static final int MAX_RATIO = 255;
 
     /** Native where that can be loaded, and otherwise Java. Both check their bounds, and each reads what the other wrote. */
     private static final LZ4Factory CODEC = LZ4Factory.fastestInstance();
@@ -31,19 +32,36 @@ final class BlockFormat {
         out.writeInt(checksum(id, position, out.array(), start, out.size() - start));
     }
 
-    /** Appends nothing and returns false if less than a quarter is saved, which would not pay for slower reads. */
-    static boolean writeCompressed(ByteWriter content, ByteWriter out, String id, long position) {
+    /** For a data block. It appends nothing and returns false unless that saves enough. */
+    static boolean writeDense(ByteWriter groups, ByteWriter out, String id, long position) {
+        int start = out.size();
+        out.writeByte(DENSE).writeVarLong(groups.size());
+        if (!DenseBlock.write(groups, out) || !savesEnough(out.size() - start, groups.size())) {
+            out.truncate(start);
+            return false;
+        }
+        out.writeInt(checksum(id, position, out.array(), start, out.size() - start));
+        return true;
+    }
+
+    /** Appends nothing and returns false unless that saves enough of the bytes that the block takes otherwise. */
+    static boolean writeLz4(ByteWriter content, int otherwiseBytes, ByteWriter out, String id, long position) {
         int start = out.size();
         int room = CODEC.fastCompressor().maxCompressedLength(content.size());
         out.writeByte(LZ4).writeVarLong(content.size()).reserve(room);
         int length = CODEC.fastCompressor().compress(content.array(), 0, content.size(), out.array(), out.size(), room);
-        if (length > content.size() - content.size() / 4) {
+        if (!savesEnough(length, otherwiseBytes)) {
             out.truncate(start);
             return false;
         }
         out.advance(length);
         out.writeInt(checksum(id, position, out.array(), start, out.size() - start));
         return true;
+    }
+
+    /** Less than a quarter would not pay for slower reads. */
+    private static boolean savesEnough(int bytes, int otherwiseBytes) {
+        return bytes <= otherwiseBytes - otherwiseBytes / 4;
     }
 
     /** Decodes an array that is exactly one block. */
@@ -68,15 +86,24 @@ final class BlockFormat {
         return switch (in.readByte()) {
             case PLAIN -> new Block(bytes, in.position(), in.remaining());
             case LZ4 -> decompress(in, position);
+            case DENSE -> {
+                int contentLength = readContentLength(in, position);
+                yield new Block(bytes, in.position(), in.remaining(), contentLength);
+            }
             default -> throw new MalformedException("the block at " + position + " is of an unknown kind");
         };
     }
 
-    private static Block decompress(ByteReader in, long position) {
+    private static int readContentLength(ByteReader in, long position) {
         int length = in.readVarInt();
-        if (length > (long) in.remaining() * MAX_LZ4_RATIO) {
+        if (length > (long) in.remaining() * MAX_RATIO) {
             throw new MalformedException("the block at " + position + " cannot hold " + length + " bytes");
         }
+        return length;
+    }
+
+    private static Block decompress(ByteReader in, long position) {
+        int length = readContentLength(in, position);
         byte[] content = new byte[length];
         try {
             if (CODEC.safeDecompressor().decompress(in.array(), in.position(), in.remaining(), content, 0) != length) {

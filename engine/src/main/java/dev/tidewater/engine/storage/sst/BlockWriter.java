@@ -17,6 +17,9 @@ final class BlockWriter {
     private static final int GROUP_OVERHEAD_BYTES = 7;
     private static final int BLOCKS_BETWEEN_FAILED_COMPRESSIONS = 32;
 
+    /** A shorter block is the last of its file or comes before a large cell, and takes one page of the device however it is written. */
+    private static final int MAX_BYTES_NEVER_DENSE = 2 << 10;
+
     /** A segment that starts within a long key, or between long names that begin alike, lists all of that in the root, so few may. */
     private static final int CONTENT_PER_ROOT_BYTE = 1024;
 
@@ -32,9 +35,11 @@ final class BlockWriter {
     private final int blockBytes;
     private final long segmentBytes;
     private final boolean filtersEntries;
+    private final boolean mayBeDense;
 
     private final ByteWriter unwritten = new ByteWriter(4096);
     private final ByteWriter block = new ByteWriter(4096);
+    private final ByteWriter dense = new ByteWriter(0);
     private final BlockIndex.Builder blocks = new BlockIndex.Builder();
     private final BloomFilter.Builder filter = new BloomFilter.Builder();
     private final EntryFilter.Builder entryFilter = new EntryFilter.Builder();
@@ -63,8 +68,9 @@ final class BlockWriter {
     /** The state of this key that this segment's filter got last; empty if it has not got the key. */
     private final ByteWriter markedState = new ByteWriter(32);
 
-    BlockWriter(Disk disk, String name, int blockBytes, boolean filtersEntries) {
+    BlockWriter(Disk disk, String name, int blockBytes, boolean filtersEntries, boolean mayBeDense) {
         this.filtersEntries = filtersEntries;
+        this.mayBeDense = mayBeDense;
         this.disk = disk;
         this.name = name;
         this.blockBytes = blockBytes;
@@ -113,7 +119,7 @@ final class BlockWriter {
             block.write(indexCopies.array(), 0, indexCopies.size());
         }
         Root.writeId(name, block);
-        int rootSize = emit(false);
+        int rootSize = emitPlain();
         flush();
         return Optional.of(new SstFile(name, writtenBytes, rootSize, slice, family, cellCount, deletionCount));
     }
@@ -125,10 +131,9 @@ final class BlockWriter {
         lastName.truncate(0);
         boolean inDeletions = false;
         while (cells.next()) {
+            boolean deletes = cells.isDeletion() || RangeDeletions.isOne(cells);
             cellCount++;
-            if (cells.isDeletion() || RangeDeletions.isOne(cells)) {
-                deletionCount++;
-            }
+            deletionCount += deletes ? 1 : 0;
             int length = markedState.size();
             boolean sameState =
                     length > 0 && cells.sharedLength() >= length && markedState.array()[length - 1] == 0;
@@ -140,6 +145,10 @@ final class BlockWriter {
                 lastName.truncate(0);
             } else {
                 lastName.truncate(lastName.size() == 0 ? 0 : cells.sharedLength());
+                if (!deletes && !EntryFilter.covers(cells.nameLength(), length)) {
+                    // They differ in their last bytes alone, which this cell does not share.
+                    cellCount += cells.passNeighbours();
+                }
                 lastName.write(cells.name(), lastName.size(), cells.nameLength() - lastName.size());
             }
             if (filtersEntries) {
@@ -192,8 +201,7 @@ final class BlockWriter {
 
     private void endBlock() throws IOException {
         segmentContentBytes += block.size();
-        blocksUntilCompression = Math.max(blocksUntilCompression - 1, 0);
-        blocks.endPart(emit(blocksUntilCompression == 0));
+        blocks.endPart(emitData());
     }
 
     private void endSegment() throws IOException {
@@ -203,7 +211,7 @@ final class BlockWriter {
         if (indexCopies.size() <= MAX_COPIED_INDEX_BYTES) {
             BlockFormat.writePlain(block, indexCopies, name, position());
         }
-        indexLengths.writeVarLong(emit(false));
+        indexLengths.writeVarLong(emitPlain());
         segments.endPart(Math.toIntExact(position() - segmentStart));
         segmentStart = position();
         segmentContentBytes = 0;
@@ -211,14 +219,33 @@ final class BlockWriter {
     }
 
     /** Moves the block's content to the file, and returns the length that it takes there. */
-    private int emit(boolean tryCompression) throws IOException {
+    private int emitPlain() throws IOException {
         long start = position();
-        if (!tryCompression) {
-            BlockFormat.writePlain(block, unwritten, name, start);
-        } else if (!BlockFormat.writeCompressed(block, unwritten, name, start)) {
-            BlockFormat.writePlain(block, unwritten, name, start);
+        BlockFormat.writePlain(block, unwritten, name, start);
+        return endEmitting(start);
+    }
+
+    /** The same for groups. Each form that is slower to read than another must also be smaller. */
+    private int emitData() throws IOException {
+        long start = position();
+        dense.truncate(0);
+        boolean isDense =
+                mayBeDense && block.size() > MAX_BYTES_NEVER_DENSE && BlockFormat.writeDense(block, dense, name, start);
+        if (--blocksUntilCompression <= 0) {
+            if (BlockFormat.writeLz4(block, isDense ? dense.size() : block.size(), unwritten, name, start)) {
+                blocksUntilCompression = 0;
+                return endEmitting(start);
+            }
             blocksUntilCompression = BLOCKS_BETWEEN_FAILED_COMPRESSIONS;
         }
+        if (!isDense) {
+            return emitPlain();
+        }
+        unwritten.write(dense.array(), 0, dense.size());
+        return endEmitting(start);
+    }
+
+    private int endEmitting(long start) throws IOException {
         block.truncate(0);
         if (unwritten.size() >= WRITE_BYTES) {
             flush();

@@ -2,6 +2,7 @@ package dev.tidewater.engine.storage.sst;
 
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.PageRow;
 import dev.tidewater.engine.storage.cell.RangeDeletions;
 import java.io.IOException;
@@ -76,12 +77,24 @@ final class CellMerge {
 
     /** A quick way over a stretch that only one source has. The cell that it last gave must be the writer's last. */
     void addFollowing(PageRow out, byte[] bound, int maxSize) {
-        if (!mayShadow && deletions.isEmpty()) {
-            byte[] end = waiting.isEmpty()
-                    ? bound
-                    : CellNames.earlier(bound, waiting.element().cell.copyName());
-            out.addFollowing(Objects.requireNonNull(leader).cell, end, maxSize);
+        if (isLeaderAlone()) {
+            out.addFollowing(Objects.requireNonNull(leader).cell, endOfLead(bound), maxSize);
         }
+    }
+
+    /** The same for a writer. */
+    void addFollowing(CellWriter out, int maxSize) {
+        if (isLeaderAlone()) {
+            out.addFollowing(Objects.requireNonNull(leader).cell, endOfLead(CellNames.LAST), maxSize);
+        }
+    }
+
+    private boolean isLeaderAlone() {
+        return !mayShadow && deletions.isEmpty();
+    }
+
+    private byte[] endOfLead(byte[] bound) {
+        return waiting.isEmpty() ? bound : CellNames.earlier(bound, waiting.element().cell.copyName());
     }
 
     private boolean isDeleted(CellReader cell, int age) {

@@ -7,6 +7,7 @@ import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.cell.RangeDeletions;
 import dev.tidewater.engine.storage.sst.BlockIndex.Parts;
+import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.MalformedException;
 import java.io.IOException;
 import java.util.Arrays;
@@ -93,11 +94,12 @@ public final class DeadBytes {
         if (spot == null) {
             return false;
         }
-        Block block = reader.blocks(blocks, new Parts(spot.part(), spot.part() + 1), 1)
-                .getFirst();
-        int offset = block.offset() + (int) (spot.fraction() * block.length());
+        ByteReader block = reader.blocks(blocks, new Parts(spot.part(), spot.part() + 1), 1)
+                .getFirst()
+                .reader();
+        int offset = block.position() + (int) (spot.fraction() * block.remaining());
         CellReader cell = new CellReader();
-        for (Groups group = new Groups().reset(block.bytes(), block.offset(), block.length()); group.next(); ) {
+        for (Groups group = new Groups().reset(block.array(), block.position(), block.remaining()); group.next(); ) {
             for (cell.reset(group); group.cellsStart() + group.cellsLength() > offset && cell.next(); ) {
                 if (cell.end() > offset) {
                     return slice.contains(group.hash()) && isDead(Key.of(group), cell, newestFirst.subList(0, age));

@@ -24,7 +24,7 @@ record EntryFilter(BloomFilter marks) {
         return marks.mayHold(BloomFilter.markOf(keyMark, name, name.length));
     }
 
-    private static boolean covers(int nameLength, int stateLength) {
+    static boolean covers(int nameLength, int stateLength) {
         return nameLength - stateLength > LONGEST_UNFILTERED_BYTES;
     }
 

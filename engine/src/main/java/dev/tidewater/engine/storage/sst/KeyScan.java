@@ -93,8 +93,7 @@ final class KeyScan extends CellSource {
             // Needing more means deletions or overwritten cells, and there may be many.
             readBytes = Math.min(readBytes * 4, MAX_READ_BYTES);
         }
-        Block block = fetched.remove();
-        group.reset(block.bytes(), block.offset(), block.length());
+        enterBlock(fetched.remove());
         return true;
     }
 

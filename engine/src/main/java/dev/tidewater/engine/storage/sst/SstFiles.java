@@ -35,7 +35,7 @@ public final class SstFiles {
         public static final CopyPlan NONE = new CopyPlan(List.of(), List.of());
     }
 
-    /** Is shown one group after another, and returns whether to go on. */
+    /** Is shown one group after another, and returns whether to go on. It must not keep a group's array. */
     public interface GroupVisitor {
         boolean visit(Groups group) throws IOException;
     }
@@ -58,6 +58,7 @@ public final class SstFiles {
     private final BlockCache cache;
     private final BlockCache entryFilters;
     private volatile boolean filtersEntries = true;
+    private volatile boolean writesDenseBlocks;
 
     /** The cache holds roots, indexes, and data blocks that came from the store. Filters of entries may take as much again, and lend it what they leave. */
     public SstFiles(Disk disk, ObjectStore store, int blockBytes, long cacheBytes) {
@@ -71,6 +72,11 @@ public final class SstFiles {
     /** Says whether the runs that it begins from now on have {@linkplain EntryFilter filters of entries}. Those of older builds do not. */
     void filterEntries(boolean filters) {
         filtersEntries = filters;
+    }
+
+    /** Lets the runs that it begins from now on have {@linkplain DenseBlock dense blocks}, which builds below feature level 4 cannot read. */
+    public void allowDenseBlocks() {
+        writesDenseBlocks = true;
     }
 
     /** Whether memory alone shows that no layer has a map entry. */
@@ -378,7 +384,7 @@ public final class SstFiles {
             String name, ColumnFamily family, Slice slice, SstWriter.Filter filter, Content content)
             throws IOException {
         try {
-            BlockWriter file = new BlockWriter(disk, name, blockBytes, filtersEntries);
+            BlockWriter file = new BlockWriter(disk, name, blockBytes, filtersEntries, writesDenseBlocks);
             content.writeTo(new SstWriter(file, family, blockBytes, filter));
             Optional<SstFile> run = file.finish(slice, family);
             run.ifPresent(_ -> copies.markLocal(name, Slice.ALL));

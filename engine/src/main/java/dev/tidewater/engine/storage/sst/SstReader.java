@@ -209,7 +209,7 @@ final class SstReader {
             cache.put(
                     placeOf(directory.position(batch.from() + i), Batch.class),
                     new Batch(List.of(block)),
-                    HeapBytes.ofArray(block.length()));
+                    HeapBytes.ofArray(block.heldBytes()));
         }
         return new Batch(blocks);
     }

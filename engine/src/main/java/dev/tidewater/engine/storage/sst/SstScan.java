@@ -197,8 +197,7 @@ final class SstScan extends CellSource {
                 return false;
             }
         }
-        Block block = fetched.remove();
-        group.reset(block.bytes(), block.offset(), block.length());
+        enterBlock(fetched.remove());
         return true;
     }
 }

@@ -64,8 +64,8 @@ final class SstWriter {
             merge.begin(sources);
             addDeletions(merge.deletions());
             for (CellReader cell = merge.next(); cell != null; cell = merge.next()) {
-                if (merge.age() >= filter.hidingSources()) {
-                    add(cell);
+                if (merge.age() >= filter.hidingSources() && add(cell) && hasRoomToFollow(cell)) {
+                    merge.addFollowing(pending, sizeToFollowUpTo(cell));
                 }
             }
         }
@@ -76,7 +76,9 @@ final class SstWriter {
         do {
             if (source.group.cellsLength() > blockBytes || mayHoldUnwanted(source)) {
                 for (source.enterGroup(); source.cell.next(); ) {
-                    add(source.cell);
+                    if (add(source.cell) && hasRoomToFollow(source.cell)) {
+                        pending.addFollowing(source.cell, CellNames.LAST, sizeToFollowUpTo(source.cell));
+                    }
                 }
             } else {
                 flush();
@@ -94,19 +96,32 @@ final class SstWriter {
             if (isUnwanted(source.cell)) {
                 return true;
             }
+            source.cell.passNeighbours();
         }
         return false;
     }
 
-    private void add(CellReader cell) throws IOException {
+    /** The live cells that follow a wanted entry in its state are wanted too, so they can be copied as they lie. */
+    private boolean hasRoomToFollow(CellReader cell) {
+        return family == ColumnFamily.ENTRIES && cell.hasFollower() && pending.size() < sizeToFollowUpTo(cell);
+    }
+
+    /** Any cell that is copied from below this size fits the block. */
+    private int sizeToFollowUpTo(CellReader cell) {
+        return blockBytes - CELL_OVERHEAD_BYTES - cell.mostBytesOfAFollower();
+    }
+
+    /** Returns whether it was wanted. */
+    private boolean add(CellReader cell) throws IOException {
         if (isUnwanted(cell)) {
             reportDropped(cell);
-            return;
+            return false;
         }
         if (pending.size() + cell.nameLength() + cell.valueLength() + CELL_OVERHEAD_BYTES > blockBytes) {
             flush();
         }
         pending.add(cell);
+        return true;
     }
 
     private void addDeletions(RangeDeletions deletions) throws IOException {

@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker.term;
 
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.RpcEndpoint;
@@ -29,7 +30,7 @@ public record TermContext(
             Ports ports, Settings settings, JobTopology layout, Admission admission, RpcEndpoint exchange) {
         FeatureGate features = new FeatureGate(layout.featureLevel());
         LocalSstFiles localFiles = new LocalSstFiles(ports, settings, layout.instance(), admission.term());
-        return new TermContext(
+        TermContext context = new TermContext(
                 ports,
                 settings,
                 layout.instance(),
@@ -40,5 +41,15 @@ public record TermContext(
                 localFiles,
                 new SstLoads(ports, localFiles.files()),
                 new TermCounters());
+        context.raiseLevelTo(layout.featureLevel());
+        return context;
+    }
+
+    /** Hears which feature level is in force. */
+    public void raiseLevelTo(int level) {
+        features.raiseTo(level);
+        if (features.has(Feature.DENSE_BLOCKS)) {
+            localFiles.files().allowDenseBlocks();
+        }
     }
 }

@@ -12,10 +12,12 @@ import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Random;
 import java.util.TreeMap;
 
 /** Cells as sorted maps, in which a null value is a deletion. */
@@ -38,6 +40,24 @@ final class Cells {
         NavigableMap<byte[], byte[]> cells = none();
         for (int subKey = from; subKey < until; subKey++) {
             cells.put(name(state, subKey), value);
+        }
+        return cells;
+    }
+
+    /** One state's cells at even distances, with values of one length that differ in some places. Now and then one is not like the others. */
+    static NavigableMap<byte[], byte[]> table(String state, int firstSubKey, int rows, Random random) {
+        int step = random.nextInt(3) == 0 ? 1 + random.nextInt(3_000) : 1;
+        long changing = random.nextInt(5) == 0 ? -1 : random.nextLong() & (random.nextLong() >> random.nextInt(64));
+        boolean deletes = random.nextInt(10) == 0;
+        byte[] model = new byte[random.nextInt(random.nextBoolean() ? 20 : 70)];
+        random.nextBytes(model);
+        NavigableMap<byte[], byte[]> cells = none();
+        for (int row = 0; row < rows; row++) {
+            byte[] value = Arrays.copyOf(model, random.nextInt(100) == 0 ? random.nextInt(200) : model.length);
+            for (int i = 0; i < value.length; i++) {
+                value[i] ^= (byte) ((changing >>> i & 1) * random.nextInt());
+            }
+            cells.put(name(state, firstSubKey + row * step), deletes != (random.nextInt(200) == 0) ? null : value);
         }
         return cells;
     }

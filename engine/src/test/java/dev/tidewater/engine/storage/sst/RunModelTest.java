@@ -8,6 +8,7 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.memory.MemoryDisk;
 import dev.tidewater.engine.port.memory.MemoryStore;
 import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.sst.SstFiles.Extent;
@@ -38,6 +39,7 @@ class RunModelTest {
     private Random random;
     private SstFiles files;
     private int blockBytes;
+    private boolean hasHistories;
 
     static IntStream seeds() {
         return IntStream.range(0, 60);
@@ -49,8 +51,26 @@ class RunModelTest {
         random = new Random(seed);
         blockBytes = List.of(16, 64, 200, 4096).get(seed % 4);
         files = new SstFiles(disk, store, blockBytes, List.of(0, 4000, 1 << 20).get(seed % 3));
+        playOut();
+    }
+
+    /** The first runs are written as an older build would. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soDoThoseOfLongHistoriesInDenseBlocks(int seed) throws IOException {
+        random = new Random(seed);
+        blockBytes = List.of(4096, 3000, 16_384).get(seed % 3);
+        files = new SstFiles(disk, store, blockBytes, List.of(0, 1 << 20).get(seed % 2));
+        hasHistories = true;
+        playOut();
+    }
+
+    private void playOut() throws IOException {
         KEYS.forEach(key -> model.put(key, Cells.none()));
         for (int step = 0; step < 25; step++) {
+            if (hasHistories && step == 3) {
+                files.allowDenseBlocks();
+            }
             switch (layers.isEmpty() ? 0 : random.nextInt(8)) {
                 case 0, 1, 2, 3 -> fold("run-" + step);
                 case 4, 5 -> merge("run-" + step);
@@ -86,6 +106,9 @@ class RunModelTest {
 
     private NavigableMap<byte[], byte[]> randomCells() {
         NavigableMap<byte[], byte[]> cells = Cells.none();
+        if (hasHistories && random.nextInt(4) == 0) {
+            return Cells.table(pick(STATES), random.nextInt(900), random.nextInt(700), random);
+        }
         double deletions = pick(List.of(0.0, 0.2, 1.0));
         for (int state = random.nextInt(3); state > 0; state--) {
             String stateName = pick(STATES);
@@ -116,9 +139,23 @@ class RunModelTest {
 
     private void insert(int index, Optional<SstFile> run) throws IOException {
         if (run.isPresent()) {
+            checkCounts(run.get());
             store.upload(run.get().name(), disk, run.get().size());
             layers.add(index, new SstView(run.get(), run.get().slice()));
         }
+    }
+
+    private void checkCounts(SstFile run) throws IOException {
+        long[] cellsAndDeletions = new long[2];
+        files.scan(SstView.of(run), group -> {
+            for (CellReader cell = new CellReader().reset(group); cell.next(); ) {
+                cellsAndDeletions[0]++;
+                cellsAndDeletions[1] += cell.isDeletion() ? 1 : 0;
+            }
+            assertThat(group.cellsLength()).isLessThanOrEqualTo(Math.max(blockBytes, 720));
+            return true;
+        });
+        assertThat(cellsAndDeletions).containsExactly(run.cells(), run.deletions());
     }
 
     /** One half may be left behind, so that a reader which ignores slices finds cells that it must not. */
