@@ -124,10 +124,22 @@ final class CostOfAScan {
             owner.read(next);
         }
         switch (name) {
-            case "bill" -> time(name, METERS, next -> owner.call(next, state -> sum(slotsOf(state).entries())));
-            case "walk" -> time(name, METERS, next -> owner.call(next, state -> sum(slotsOf(state).scan())));
+            case "bill" ->
+                time(
+                        name,
+                        METERS,
+                        next -> owner.call(next, state -> sum(slotsOf(state).entries())));
+            case "walk" ->
+                time(
+                        name,
+                        METERS,
+                        next -> owner.call(next, state -> sum(slotsOf(state).scan())));
             case "back" ->
-                time(name, METERS, next -> owner.call(next, state -> sum(slotsOf(state).scan().descending())));
+                time(
+                        name,
+                        METERS,
+                        next -> owner.call(
+                                next, state -> sum(slotsOf(state).scan().descending())));
             case "readers" -> time(name, METERS, this::loadInBatches);
             case "device" ->
                 time(name, METERS / 4, next -> {
@@ -139,7 +151,11 @@ final class CostOfAScan {
                     dropPageCacheIf(next == 0);
                     seals += files.load(layers, wholeHistoryOf(next), true).size();
                 });
-            case "serve" -> time(name, METERS, next -> seals += owner.serve(wholeHistoryOf(next)).pages().length);
+            case "serve" ->
+                time(
+                        name,
+                        METERS,
+                        next -> seals += owner.serve(wholeHistoryOf(next)).pages().length);
             case "move" -> timeAMove(owner);
             case "small" -> timeSmallStates(owner);
             case "flush" -> timeFlushes();
@@ -167,14 +183,26 @@ final class CostOfAScan {
             }
             int times = 6_000_000 / (size + 10);
             long until = (NOW + size) * STEP;
-            time(size + " numbered", times, next ->
-                    owner.call(next % 100, state -> sum(slotsOf(state).entries(NOW * STEP, until))));
-            time(size + " named", times, next ->
-                    owner.call(next % 100, state -> sum(state.state(BY_NAME).entries())));
-            time(size + " walked", times, next ->
-                    owner.call(next % 100, state -> sum(state.state(BY_NAME).scan())));
-            time(size + " listed", times, next ->
-                    owner.call(next % 100, state -> seals += state.state(LIST).get().size()));
+            time(
+                    size + " numbered",
+                    times,
+                    next -> owner.call(next % 100, state -> sum(slotsOf(state).entries(NOW * STEP, until))));
+            time(
+                    size + " named",
+                    times,
+                    next -> owner.call(
+                            next % 100, state -> sum(state.state(BY_NAME).entries())));
+            time(
+                    size + " walked",
+                    times,
+                    next -> owner.call(
+                            next % 100, state -> sum(state.state(BY_NAME).scan())));
+            time(
+                    size + " listed",
+                    times,
+                    next -> owner.call(
+                            next % 100,
+                            state -> seals += state.state(LIST).get().size()));
         }
     }
 

@@ -57,7 +57,10 @@ final class HistoryDrill {
         for (long entry = 0; entry < ENTRIES; entry++) {
             random.nextBytes(changing);
             System.arraycopy(changing, 0, value, Long.BYTES, CHANGING_BYTES);
-            byte[] name = new ByteWriter(16).write(MAP).write(Codecs.LONG.encode(entry)).toArray();
+            byte[] name = new ByteWriter(16)
+                    .write(MAP)
+                    .write(Codecs.LONG.encode(entry))
+                    .toArray();
             cells.add(name, name.length, value, 0, value.length);
         }
         ByteWriter section = new ByteWriter(cells.size());

@@ -94,7 +94,9 @@ final class CellMerge {
     }
 
     private byte[] endOfLead(byte[] bound) {
-        return waiting.isEmpty() ? bound : CellNames.earlier(bound, waiting.element().cell.copyName());
+        return waiting.isEmpty()
+                ? bound
+                : CellNames.earlier(bound, waiting.element().cell.copyName());
     }
 
     private boolean isDeleted(CellReader cell, int age) {

@@ -68,7 +68,9 @@ class DenseBlockTest {
             cells.put(Cells.name("m", i), new byte[] {7, (byte) i, (byte) -i, (byte) (2 * i), 9});
         }
         byte[] groups = Cells.group("k", cells);
-        byte[] stored = HexFormat.of().parseHex("1e2a4878dc016b5f00066d0000000000060700000009050101060701ff0209" + "0908e401" + "0203040506070809" + "02fe03fd04fc05fb06fa07f908f809f7" + "0406080a0c0e1012" + "00");
+        byte[] stored = HexFormat.of()
+                .parseHex("1e2a4878dc016b5f00066d0000000000060700000009050101060701ff0209" + "0908e401"
+                        + "0203040506070809" + "02fe03fd04fc05fb06fa07f908f809f7" + "0406080a0c0e1012" + "00");
 
         byte[] content = new byte[groups.length];
         DenseBlock.read(new ByteReader(stored), content, content.length);
@@ -107,7 +109,8 @@ class DenseBlockTest {
         }
         SstFile run = files.fold("run", ColumnFamily.ENTRIES, Slice.ALL, List.of(Cells.group("key", cells)))
                 .orElseThrow();
-        assertThat(Cells.describe(files.read(List.of(SstView.of(run)), Cells.restOfState("key", cells.firstKey(), 1 << 20))))
+        assertThat(Cells.describe(
+                        files.read(List.of(SstView.of(run)), Cells.restOfState("key", cells.firstKey(), 1 << 20))))
                 .isEqualTo(Cells.describe(cells));
         return (double) run.size() / cells.size();
     }
