@@ -48,7 +48,8 @@ public record TermContext(
     /** Hears which feature level is in force. */
     public void raiseLevelTo(int level) {
         features.raiseTo(level);
-        if (features.has(Feature.DENSE_BLOCKS)) {
+        exchange.sendDensePages(features.has(Feature.DENSE_CELLS));
+        if (features.has(Feature.DENSE_CELLS)) {
             localFiles.files().allowDenseBlocks();
         }
     }

@@ -1,7 +1,5 @@
-package dev.tidewater.engine.storage.sst;
+package dev.tidewater.engine.storage.cell;
 
-import dev.tidewater.engine.storage.cell.CellReader;
-import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.engine.wire.MalformedException;
@@ -10,11 +8,11 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * Compresses a data block that is mostly cells of one length, as histories and lists of numbers are. Such cells are the rows of a table, and many of
+ * Compresses groups or pages that are mostly cells of one length, as histories and lists of numbers are. Such cells are the rows of a table, and many of
  * its columns never change: the lengths, and the high bytes of each number. Those repeats are too short for LZ4, and are far quicker to put back.
  *
  * <pre>
- * block = (plain, table)..., plain
+ * dense = (plain, table)..., plain
  * plain = length, bytes
  * table = row length, rows, mask, column...
  * </pre>
@@ -22,7 +20,7 @@ import java.nio.ByteOrder;
  * <p>A table's rows follow the last row's length of the bytes before it, and equal those but where the mask has a bit. Adjacent bits make a column of 8, 4, 2
  * or 1 bytes, the widest first, which has those bytes of each row. See journal/decisions/cost-of-a-scan.md.
  */
-final class DenseBlock {
+public final class DenseCells {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle SHORTS =
@@ -37,37 +35,57 @@ final class DenseBlock {
     private final ByteWriter out;
     private int writtenUntil;
 
-    private DenseBlock(byte[] content, ByteWriter out) {
+    private DenseCells(byte[] content, ByteWriter out) {
         this.content = content;
         this.out = out;
     }
 
     /** Appends the dense form of some groups. If they have no table, it appends nothing and returns false. */
-    static boolean write(ByteWriter groups, ByteWriter out) {
-        // Rows are compared a word at a time.
+    public static boolean writeGroups(ByteWriter groups, ByteWriter out) {
+        // So that the last row can be in a table.
         groups.reserve(Long.BYTES);
-        DenseBlock block = new DenseBlock(groups.array(), out);
+        DenseCells dense = new DenseCells(groups.array(), out);
         CellReader cell = new CellReader();
         for (Groups group = new Groups().reset(groups.array(), 0, groups.size()); group.next(); ) {
             if (group.cellsLength() > MIN_ROWS * CellReader.NEIGHBOUR_HEADER_BYTES) {
-                block.addTablesOf(cell.reset(group));
+                dense.addTablesOf(cell.reset(group));
             }
         }
-        if (block.writtenUntil == 0) {
+        if (dense.writtenUntil == 0) {
             return false;
         }
-        block.addPlainUntil(groups.size());
+        dense.addPlainUntil(groups.size());
         return true;
     }
 
+    /** Appends the dense form of a {@link PackedKey}'s pages. */
+    static void writePages(byte[] pages, ByteWriter out) {
+        DenseCells dense = new DenseCells(pages, out);
+        CellReader cell = new CellReader();
+        for (ByteReader in = new ByteReader(pages); in.remaining() > 0; ) {
+            int length = PackedKey.passBounds(in);
+            dense.addTablesOf(cell.reset(pages, in.skip(length), length));
+        }
+        dense.addPlainUntil(pages.length);
+    }
+
+    /** Reads a number that says how long the dense bytes after it will be when they have been read. */
+    static int readLength(ByteReader in) {
+        int length = in.readVarInt();
+        if (length > (long) in.remaining() * MAX_ROW_BYTES) {
+            throw new MalformedException(in.remaining() + " dense bytes cannot hold " + length);
+        }
+        return length;
+    }
+
     /** Writes all of the first so many bytes of an array, and no others. */
-    static void read(ByteReader in, byte[] content, int length) {
+    public static void read(ByteReader in, byte[] content, int length) {
         int at = readPlain(in, content, 0, length);
         while (in.remaining() > 0) {
             at = readPlain(in, content, readTable(in, content, at, length), length);
         }
         if (at != length) {
-            throw new MalformedException("a dense block holds less than it says");
+            throw new MalformedException("dense cells hold less than they say");
         }
     }
 
@@ -89,12 +107,14 @@ final class DenseBlock {
     }
 
     /** For the rows between two positions. The first of them stays plain. */
-    private void addTable(int first, int end, int rowBytes) {
-        if (rowBytes == 0 || rowBytes > MAX_ROW_BYTES || end - first <= MIN_ROWS * rowBytes) {
+    private void addTable(int first, int until, int rowBytes) {
+        if (rowBytes == 0 || rowBytes > MAX_ROW_BYTES || until - first <= MIN_ROWS * rowBytes) {
             return;
         }
         int start = first + rowBytes;
-        int rows = (end - start) / rowBytes;
+        // Rows are compared a word at a time, which reaches beyond them.
+        int rows = (Math.min(until, content.length - Long.BYTES) - start) / rowBytes;
+        int end = start + rows * rowBytes;
         long mask = changingBytes(first, end, rowBytes);
         addPlainUntil(start);
         out.writeByte(rowBytes).writeVarLong(rows).writeVarLong(mask).reserve(rows * Long.bitCount(mask));
@@ -129,7 +149,7 @@ final class DenseBlock {
     private static int readPlain(ByteReader in, byte[] content, int at, int limit) {
         int length = in.readVarInt();
         if (length > limit - at) {
-            throw new MalformedException("a dense block holds more than it says");
+            throw new MalformedException("dense cells hold more than they say");
         }
         System.arraycopy(in.array(), in.skip(length), content, at, length);
         return at + length;
@@ -143,7 +163,7 @@ final class DenseBlock {
                 || rowBytes > start
                 || rowBytes < Long.SIZE - Long.numberOfLeadingZeros(mask)
                 || (long) rows * rowBytes > limit - start) {
-            throw new MalformedException("a table does not fit its dense block");
+            throw new MalformedException("a table does not fit among its dense cells");
         }
         int first = start - rowBytes;
         int end = start + rows * rowBytes;
