@@ -20,7 +20,6 @@ import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstFiles;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.wire.ByteWriter;
-import dev.tidewater.engine.wire.ShuffleCompressor;
 import dev.tidewater.engine.worker.cache.CacheBudget;
 import dev.tidewater.engine.worker.cache.StateAccess;
 import dev.tidewater.engine.worker.state.KeyHandle;
@@ -157,7 +156,6 @@ final class CostOfAScan {
                         name,
                         METERS,
                         next -> seals += owner.serve(wholeHistoryOf(next)).pages().length);
-            case "wire" -> timeTheWire(owner.serve(wholeHistoryOf(0)));
             case "move" -> timeAMove(owner);
             case "small" -> timeSmallStates(owner);
             case "flush" -> timeFlushes();
@@ -165,22 +163,6 @@ final class CostOfAScan {
             default -> throw new IllegalArgumentException("there is no case " + name);
         }
         owner.cache.close();
-    }
-
-    private void timeTheWire(PackedKey history) throws IOException {
-        ShuffleCompressor compressor = new ShuffleCompressor();
-        byte[] shuffled = compressor.compress(history.pages()).orElseThrow();
-        PackedKey dense = history.dense();
-        time(
-                "shuffle, LZ4",
-                METERS,
-                _ -> seals += compressor.compress(history.pages()).orElseThrow().length);
-        time(shuffled.length + " bytes back", METERS, _ -> seals += compressor.decompress(shuffled).length);
-        time("dense", METERS, _ -> seals += history.dense().pages().length);
-        time(
-                dense.pages().length + " bytes back",
-                METERS,
-                _ -> seals += dense.expanded().pages().length);
     }
 
     /** Both owners, and no messages. */

@@ -123,8 +123,8 @@ public enum Feature {
     /** A long sliding window stores merged spans among its panes. An older build would never delete those, and would export them as panes. */
     PANE_SPANS(4),
 
-    /** Data blocks and fetched pages may be dense. An older build would take such blocks for damaged, and drop such answers. */
-    DENSE_CELLS(4),
+    /** The data blocks of runs may be dense. An older build would take those for damaged. */
+    DENSE_BLOCKS(4),
 
     /** A skipped timer of an operator is replaced by one that gives up a single record or result. An older build would ignore it. */
     EXACT_SKIPS(2),

@@ -23,14 +23,6 @@ public sealed interface Response {
     @Case(2)
     record Pages(@Field(2) List<PackedKey> packedKeys) implements Response {}
 
-    /** {@link Pages} whose keys are all {@linkplain PackedKey#dense dense}. Only {@link RpcEndpoint} sees this. */
-    @Case(1550)
-    record DensePages(@Field(1) List<PackedKey> denseKeys) implements Response {
-        public Pages expanded() {
-            return new Pages(denseKeys.stream().map(PackedKey::expanded).toList());
-        }
-    }
-
     /** Holds a whole {@link Message.Reply} with state in it, as a {@link ShuffleCompressor} gives it. Only {@link RpcEndpoint} sees this. */
     @Case(540)
     record Compressed(@Field(1) byte[] reply) implements Response {}

@@ -108,11 +108,6 @@ public final class RpcEndpoint implements Network.Listener {
         compressing = tasks.orElse(null);
     }
 
-    /** Says whether every node reads {@link Response.DensePages}. */
-    public void sendDensePages(boolean isAllowed) {
-        replies.sendDensePages(isAllowed);
-    }
-
     /** Files go as they lie, unless this says otherwise or their asker does. */
     public void compressFilesWhile(BooleanSupplier isWorthIt) {
         compressesFiles = isWorthIt;
@@ -183,10 +178,9 @@ public final class RpcEndpoint implements Network.Listener {
     }
 
     private void unpack(Message packed) {
-        Optional<Tasks.Kind> kind =
-                packed instanceof Message.Reply(long id, Response reply) && ReplyCodec.isPacked(reply)
-                        ? Optional.ofNullable(pending.get(id)).flatMap(call -> kindOfTask(call.request(), reply))
-                        : Optional.empty();
+        Optional<Tasks.Kind> kind = packed instanceof Message.Reply(long id, Response.Compressed reply)
+                ? Optional.ofNullable(pending.get(id)).flatMap(call -> kindOfTask(call.request(), reply))
+                : Optional.empty();
         perform(kind, () -> ifSound(() -> replies.unpack(packed)), message -> message.ifPresent(this::act));
     }
 

@@ -8,10 +8,7 @@ import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
-import dev.tidewater.engine.storage.cell.CellNames;
-import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.PackedKey;
-import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
@@ -20,7 +17,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -43,7 +39,6 @@ class RpcEndpointTest implements Network, Tasks {
     private final List<Integer> sentSizes = new ArrayList<>();
     private final List<byte[]> received = new ArrayList<>();
     private final RpcEndpoint endpoint = new RpcEndpoint(new ManualLoop(), this, new Random(1));
-    private byte[] lastSent = {};
 
     @Test
     void aPieceThatNoEventWaitsForIsPackedAndUnpackedByTasks() throws IOException {
@@ -78,45 +73,7 @@ class RpcEndpointTest implements Network, Tasks {
 
     @Test
     void largePagesArePackedAndUnpackedByTasksToo() throws IOException {
-        fetch(new PackedKey(new byte[1], PIECE));
-
-        assertThat(tasks.remove().run()).isEqualTo(Kind.LOCAL_WORK);
-        assertThat(tasks.remove().run()).isEqualTo(Kind.LOCAL_WORK);
-        assertThat(received).containsExactly(PIECE);
-    }
-
-    @Test
-    void aHistoryGoesDenseOnlyIfEveryNodeReadsThatAndItSavesEnough() throws IOException {
-        assertThat(formOfAHistory(6)).isEqualTo(Response.Compressed.class);
-
-        endpoint.sendDensePages(true);
-        assertThat(formOfAHistory(6)).isEqualTo(Response.DensePages.class);
-        assertThat(formOfAHistory(0)).isEqualTo(Response.Pages.class);
-    }
-
-    private Class<?> formOfAHistory(int constantBytes) throws IOException {
-        Random random = new Random(1);
-        CellWriter cells = new CellWriter();
-        for (int entry = 0; entry < 4_000; entry++) {
-            byte[] value = new byte[constantBytes == 0 ? 40 : 16];
-            random.nextBytes(value);
-            Arrays.fill(value, 0, constantBytes, (byte) 0);
-            cells.add(new byte[] {'m', 0, (byte) (entry >> 8), (byte) entry}, 4, value, 0, value.length);
-        }
-        PackedKey key = PackedKey.of(new byte[1], List.of(new Page(CellNames.FIRST, CellNames.LAST, cells.toArray())));
-        received.clear();
-
-        fetch(key);
-        while (!tasks.isEmpty()) {
-            assertThat(tasks.remove().run()).isEqualTo(Kind.LOCAL_WORK);
-        }
-
-        assertThat(received).containsExactly(key.pages());
-        return ((Message.Reply) Message.FORMAT.decode(lastSent)).response().getClass();
-    }
-
-    private void fetch(PackedKey answer) {
-        answerWith(new Response.Pages(List.of(answer)));
+        answerWith(new Response.Pages(List.of(new PackedKey(new byte[1], PIECE))));
         endpoint.call(
                 address(),
                 "job",
@@ -127,6 +84,10 @@ class RpcEndpointTest implements Network, Tasks {
                         .value()
                         .packedKeys()
                         .forEach(key -> received.add(key.pages())));
+
+        assertThat(tasks.remove().run()).isEqualTo(Kind.LOCAL_WORK);
+        assertThat(tasks.remove().run()).isEqualTo(Kind.LOCAL_WORK);
+        assertThat(received).containsExactly(PIECE);
     }
 
     private void answerWith(Response response) {
@@ -178,7 +139,6 @@ class RpcEndpointTest implements Network, Tasks {
 
     @Override
     public void send(Address peer, Lane lane, byte[] message) {
-        lastSent = message;
         sentSizes.add(message.length);
         endpoint.onMessage(message);
     }

@@ -81,8 +81,6 @@ class BusyShrinkTest extends StagedFleet {
         return switch (message) {
             case Message.Reply(long _, Response.Pages pages) ->
                 pages.packedKeys().size();
-            case Message.Reply(long _, Response.DensePages pages) ->
-                pages.denseKeys().size();
             case Message.Reply(long _, Response.Compressed packed) ->
                 keysFetchedBy(Message.FORMAT.decode(compressor.decompress(packed.reply())));
             default -> 0;

@@ -279,12 +279,9 @@ abstract class StagedMaps {
 
         @Override
         public void send(Address peer, Lane lane, byte[] message) {
-            byte[] plain = switch (Message.FORMAT.decode(message)) {
-                case Message.Reply(long _, Response.Compressed it) -> compressor.decompress(it.reply());
-                case Message.Reply(long id, Response.DensePages it) ->
-                    Message.FORMAT.encode(new Message.Reply(id, it.expanded()));
-                default -> message;
-            };
+            byte[] plain = Message.FORMAT.decode(message) instanceof Message.Reply(long _, Response.Compressed it)
+                    ? compressor.decompress(it.reply())
+                    : message;
             Response response = Message.FORMAT.decode(plain) instanceof Message.Reply reply ? reply.response() : null;
             if (Message.FORMAT.decode(plain) instanceof Message.Call call
                     && call.request() instanceof Request.FetchBriefs fetch

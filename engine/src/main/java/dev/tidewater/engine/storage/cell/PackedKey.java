@@ -75,20 +75,6 @@ public record PackedKey(@Field(1) byte[] key, @Field(2) byte[] pages) {
         return bytes;
     }
 
-    /** The same with its pages as their length and their {@link DenseCells}, of which only {@link #expanded} makes sense. */
-    public PackedKey dense() {
-        ByteWriter out = new ByteWriter(pages.length / 3 * 2).writeVarLong(pages.length);
-        DenseCells.writePages(pages, out);
-        return new PackedKey(key, out.toArray());
-    }
-
-    public PackedKey expanded() {
-        ByteReader in = new ByteReader(pages);
-        byte[] plain = new byte[DenseCells.readLength(in)];
-        DenseCells.read(in, plain, plain.length);
-        return new PackedKey(key, plain);
-    }
-
     public List<Page> unpack() {
         return unpack(new ByteReader(pages));
     }
@@ -103,15 +89,6 @@ public record PackedKey(@Field(1) byte[] key, @Field(2) byte[] pages) {
             unpacked.add(new Page(from, last, in.readSized()));
         }
         return unpacked;
-    }
-
-    /** Moves from a page's start to its cells, and returns their length. */
-    static int passBounds(ByteReader in) {
-        for (int bound = 0; bound < 2; bound++) {
-            in.readVarInt();
-            in.skip(in.readVarInt());
-        }
-        return in.readVarInt();
     }
 
     private static byte[] readBound(ByteReader in, byte[] before) {

@@ -1,13 +1,12 @@
 package dev.tidewater.engine.storage.sst;
 
-import dev.tidewater.engine.storage.cell.DenseCells;
 import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.util.Arrays;
 
 /**
- * The verified content of a block. It never changes. One of {@link DenseCells} is expanded only where it is read, so that a scan can use one array
+ * The verified content of a block. It never changes. A {@link DenseBlock} is expanded only where it is read, so that a scan can use one array
  * for all of its blocks.
  */
 final class Block {
@@ -61,7 +60,7 @@ final class Block {
             // The next may be a little longer.
             scratch.reserve(expandedLength + expandedLength / 16);
         }
-        DenseCells.read(new ByteReader(bytes, offset, length), scratch.array(), expandedLength);
+        DenseBlock.read(new ByteReader(bytes, offset, length), scratch.array(), expandedLength);
         return scratch.array();
     }
 }

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.storage.sst;
 
-import dev.tidewater.engine.storage.cell.DenseCells;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.engine.wire.MalformedException;
@@ -11,7 +10,7 @@ import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
 /**
- * How a block lies in a file: {@code PLAIN, content, checksum}, or {@code kind, content length, compressed, checksum} for LZ4 and for {@link DenseCells}.
+ * How a block lies in a file: {@code PLAIN, content, checksum}, or {@code kind, content length, compressed, checksum} for LZ4 and for a {@link DenseBlock}.
  * The checksum also covers the file's {@linkplain SstFile#id id} and the block's position, so good bytes in the wrong place fail too. No kind
  * is zero, so a hole in a sparse copy never passes.
  */
@@ -37,7 +36,7 @@ final class BlockFormat {
     static boolean writeDense(ByteWriter groups, ByteWriter out, String id, long position) {
         int start = out.size();
         out.writeByte(DENSE).writeVarLong(groups.size());
-        if (!DenseCells.writeGroups(groups, out) || !savesEnough(out.size() - start, groups.size())) {
+        if (!DenseBlock.write(groups, out) || !savesEnough(out.size() - start, groups.size())) {
             out.truncate(start);
             return false;
         }

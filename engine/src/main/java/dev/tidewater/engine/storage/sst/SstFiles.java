@@ -5,7 +5,6 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.Tasks;
-import dev.tidewater.engine.storage.cell.DenseCells;
 import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
@@ -75,7 +74,7 @@ public final class SstFiles {
         filtersEntries = filters;
     }
 
-    /** Lets the runs that it begins from now on have {@linkplain DenseCells dense blocks}, which builds below feature level 4 cannot read. */
+    /** Lets the runs that it begins from now on have {@linkplain DenseBlock dense blocks}, which builds below feature level 4 cannot read. */
     public void allowDenseBlocks() {
         writesDenseBlocks = true;
     }

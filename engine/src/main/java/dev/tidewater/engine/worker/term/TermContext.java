@@ -48,8 +48,7 @@ public record TermContext(
     /** Hears which feature level is in force. */
     public void raiseLevelTo(int level) {
         features.raiseTo(level);
-        exchange.sendDensePages(features.has(Feature.DENSE_CELLS));
-        if (features.has(Feature.DENSE_CELLS)) {
+        if (features.has(Feature.DENSE_BLOCKS)) {
             localFiles.files().allowDenseBlocks();
         }
     }

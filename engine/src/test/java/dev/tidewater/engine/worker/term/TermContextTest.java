@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
-import dev.tidewater.engine.port.Address;
-import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
@@ -15,7 +13,6 @@ import dev.tidewater.engine.port.memory.MemoryDisk;
 import dev.tidewater.engine.port.memory.MemoryStore;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.JobTopology;
-import dev.tidewater.engine.protocol.RpcEndpoint;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.Groups;
@@ -28,7 +25,7 @@ import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-class TermContextTest implements Tasks, Network {
+class TermContextTest implements Tasks {
     private static final byte PLAIN = 1;
     private static final byte DENSE = 3;
 
@@ -57,7 +54,7 @@ class TermContextTest implements Tasks, Network {
                 Settings.DEFAULTS,
                 new JobTopology("job", List.of(), List.of(), 0, level, 0),
                 new Admission(new Term(1), 0, null, 0, 0, 0, TopicId.UNKNOWN),
-                new RpcEndpoint(new ManualLoop(), this, new Random(1)));
+                null);
     }
 
     private byte kindOfFirstBlock(TermContext term, String name) throws IOException {
@@ -77,18 +74,4 @@ class TermContextTest implements Tasks, Network {
 
     @Override
     public <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then) {}
-
-    @Override
-    public Address address() {
-        return new Address("worker:1");
-    }
-
-    @Override
-    public void listen(Listener listener) {}
-
-    @Override
-    public void connect(Address peer) {}
-
-    @Override
-    public void send(Address peer, Lane lane, byte[] message) {}
 }

@@ -1,5 +1,7 @@
-package dev.tidewater.engine.storage.cell;
+package dev.tidewater.engine.storage.sst;
 
+import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.engine.wire.MalformedException;
@@ -8,11 +10,11 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * Compresses groups or pages that are mostly cells of one length, as histories and lists of numbers are. Such cells are the rows of a table, and many of
+ * Compresses a data block that is mostly cells of one length, as histories and lists of numbers are. Such cells are the rows of a table, and many of
  * its columns never change: the lengths, and the high bytes of each number. Those repeats are too short for LZ4, and are far quicker to put back.
  *
  * <pre>
- * dense = (plain, table)..., plain
+ * block = (plain, table)..., plain
  * plain = length, bytes
  * table = row length, rows, mask, column...
  * </pre>
@@ -20,7 +22,7 @@ import java.nio.ByteOrder;
  * <p>A table's rows follow the last row's length of the bytes before it, and equal those but where the mask has a bit. Adjacent bits make a column of 8, 4, 2
  * or 1 bytes, the widest first, which has those bytes of each row. See journal/decisions/cost-of-a-scan.md.
  */
-public final class DenseCells {
+final class DenseBlock {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle SHORTS =
@@ -35,57 +37,37 @@ public final class DenseCells {
     private final ByteWriter out;
     private int writtenUntil;
 
-    private DenseCells(byte[] content, ByteWriter out) {
+    private DenseBlock(byte[] content, ByteWriter out) {
         this.content = content;
         this.out = out;
     }
 
     /** Appends the dense form of some groups. If they have no table, it appends nothing and returns false. */
-    public static boolean writeGroups(ByteWriter groups, ByteWriter out) {
-        // So that the last row can be in a table.
+    static boolean write(ByteWriter groups, ByteWriter out) {
+        // Rows are compared a word at a time.
         groups.reserve(Long.BYTES);
-        DenseCells dense = new DenseCells(groups.array(), out);
+        DenseBlock block = new DenseBlock(groups.array(), out);
         CellReader cell = new CellReader();
         for (Groups group = new Groups().reset(groups.array(), 0, groups.size()); group.next(); ) {
             if (group.cellsLength() > MIN_ROWS * CellReader.NEIGHBOUR_HEADER_BYTES) {
-                dense.addTablesOf(cell.reset(group));
+                block.addTablesOf(cell.reset(group));
             }
         }
-        if (dense.writtenUntil == 0) {
+        if (block.writtenUntil == 0) {
             return false;
         }
-        dense.addPlainUntil(groups.size());
+        block.addPlainUntil(groups.size());
         return true;
     }
 
-    /** Appends the dense form of a {@link PackedKey}'s pages. */
-    static void writePages(byte[] pages, ByteWriter out) {
-        DenseCells dense = new DenseCells(pages, out);
-        CellReader cell = new CellReader();
-        for (ByteReader in = new ByteReader(pages); in.remaining() > 0; ) {
-            int length = PackedKey.passBounds(in);
-            dense.addTablesOf(cell.reset(pages, in.skip(length), length));
-        }
-        dense.addPlainUntil(pages.length);
-    }
-
-    /** Reads a number that says how long the dense bytes after it will be when they have been read. */
-    static int readLength(ByteReader in) {
-        int length = in.readVarInt();
-        if (length > (long) in.remaining() * MAX_ROW_BYTES) {
-            throw new MalformedException(in.remaining() + " dense bytes cannot hold " + length);
-        }
-        return length;
-    }
-
     /** Writes all of the first so many bytes of an array, and no others. */
-    public static void read(ByteReader in, byte[] content, int length) {
+    static void read(ByteReader in, byte[] content, int length) {
         int at = readPlain(in, content, 0, length);
         while (in.remaining() > 0) {
             at = readPlain(in, content, readTable(in, content, at, length), length);
         }
         if (at != length) {
-            throw new MalformedException("dense cells hold less than they say");
+            throw new MalformedException("a dense block holds less than it says");
         }
     }
 
@@ -107,14 +89,12 @@ public final class DenseCells {
     }
 
     /** For the rows between two positions. The first of them stays plain. */
-    private void addTable(int first, int until, int rowBytes) {
-        if (rowBytes == 0 || rowBytes > MAX_ROW_BYTES || until - first <= MIN_ROWS * rowBytes) {
+    private void addTable(int first, int end, int rowBytes) {
+        if (rowBytes == 0 || rowBytes > MAX_ROW_BYTES || end - first <= MIN_ROWS * rowBytes) {
             return;
         }
         int start = first + rowBytes;
-        // Rows are compared a word at a time, which reaches beyond them.
-        int rows = (Math.min(until, content.length - Long.BYTES) - start) / rowBytes;
-        int end = start + rows * rowBytes;
+        int rows = (end - start) / rowBytes;
         long mask = changingBytes(first, end, rowBytes);
         addPlainUntil(start);
         out.writeByte(rowBytes).writeVarLong(rows).writeVarLong(mask).reserve(rows * Long.bitCount(mask));
@@ -149,7 +129,7 @@ public final class DenseCells {
     private static int readPlain(ByteReader in, byte[] content, int at, int limit) {
         int length = in.readVarInt();
         if (length > limit - at) {
-            throw new MalformedException("dense cells hold more than they say");
+            throw new MalformedException("a dense block holds more than it says");
         }
         System.arraycopy(in.array(), in.skip(length), content, at, length);
         return at + length;
@@ -163,7 +143,7 @@ public final class DenseCells {
                 || rowBytes > start
                 || rowBytes < Long.SIZE - Long.numberOfLeadingZeros(mask)
                 || (long) rows * rowBytes > limit - start) {
-            throw new MalformedException("a table does not fit among its dense cells");
+            throw new MalformedException("a table does not fit its dense block");
         }
         int first = start - rowBytes;
         int end = start + rows * rowBytes;

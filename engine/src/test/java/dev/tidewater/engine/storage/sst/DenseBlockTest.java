@@ -5,16 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.memory.MemoryDisk;
 import dev.tidewater.engine.port.memory.MemoryStore;
-import dev.tidewater.engine.storage.cell.DenseCells;
-import dev.tidewater.engine.storage.cell.Groups;
-import dev.tidewater.engine.storage.cell.PackedKey;
-import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.engine.wire.MalformedException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -23,7 +18,7 @@ import java.util.Random;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
-class DenseCellsTest {
+class DenseBlockTest {
     private final Random random = new Random(1);
 
     @Test
@@ -39,31 +34,12 @@ class DenseCellsTest {
                 byte[] content = expected.clone();
                 System.arraycopy(groups, 0, expected, 0, groups.length);
 
-                DenseCells.read(new ByteReader(dense), content, groups.length);
+                DenseBlock.read(new ByteReader(dense), content, groups.length);
 
                 assertThat(content).isEqualTo(expected);
             }
         }
         assertThat(denseBlocks).isBetween(1_500, 2_999);
-    }
-
-    @Test
-    void soDoAnyPages() {
-        for (int key = 0; key < 3_000; key++) {
-            byte[] groups = randomGroups();
-            List<Page> pages = new ArrayList<>();
-            for (Groups group = new Groups().reset(groups, 0, groups.length);
-                    random.nextInt(10) > 0 && group.next(); ) {
-                int end = group.cellsStart() + group.cellsLength();
-                pages.add(new Page(
-                        Cells.name("s", pages.size()),
-                        Cells.name("s", pages.size() + 1),
-                        Arrays.copyOfRange(groups, group.cellsStart(), end)));
-            }
-            PackedKey packed = PackedKey.of(new byte[] {1}, pages);
-
-            assertThat(packed.dense().expanded().pages()).isEqualTo(packed.pages());
-        }
     }
 
     @Test
@@ -77,7 +53,7 @@ class DenseCellsTest {
             }
             int length = random.nextInt(4) == 0 ? random.nextInt(dense.length + 1) : dense.length;
             try {
-                DenseCells.read(new ByteReader(Arrays.copyOf(dense, length)), new byte[groups.length], groups.length);
+                DenseBlock.read(new ByteReader(Arrays.copyOf(dense, length)), new byte[groups.length], groups.length);
             } catch (MalformedException e) {
                 refusals++;
             }
@@ -97,7 +73,7 @@ class DenseCellsTest {
                         + "0203040506070809" + "02fe03fd04fc05fb06fa07f908f809f7" + "0406080a0c0e1012" + "00");
 
         byte[] content = new byte[groups.length];
-        DenseCells.read(new ByteReader(stored), content, content.length);
+        DenseBlock.read(new ByteReader(stored), content, content.length);
 
         assertThat(content).isEqualTo(groups);
     }
@@ -141,7 +117,7 @@ class DenseCellsTest {
 
     private static byte[] denseOf(byte[] groups) {
         ByteWriter out = new ByteWriter(0);
-        assertThat(DenseCells.writeGroups(new ByteWriter(0).write(groups), out)).isEqualTo(out.size() > 0);
+        assertThat(DenseBlock.write(new ByteWriter(0).write(groups), out)).isEqualTo(out.size() > 0);
         return out.toArray();
     }
 
