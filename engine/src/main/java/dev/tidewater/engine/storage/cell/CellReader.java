@@ -15,6 +15,8 @@ public final class CellReader {
 
     private static final VarHandle HEADERS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
     /** All of such a header but the byte of the name. */
     private static final int LENGTHS = 0xFF00FFFF;
 
@@ -82,9 +84,20 @@ public final class CellReader {
         return NEIGHBOUR_HEADER_BYTES + valueLength;
     }
 
-    /** The last byte of the name of a {@linkplain #passNeighbours neighbour}, unsigned. */
-    public static int lastByteOfNeighbour(byte[] cells, int valueStart) {
-        return cells[valueStart - 2] & 0xFF;
+    /** The last eight bytes of the name, which must have so many. */
+    public long lastWordOfName() {
+        return (long) WORDS.get(name, nameLength - Long.BYTES);
+    }
+
+    /** For a caller that has read some cells itself, whose names differ only in their last eight bytes. The reader then stands on none. */
+    public void skipTo(int end, long lastWordOfName) {
+        in.skip(end - in.position());
+        WORDS.set(name, nameLength - Long.BYTES, lastWordOfName);
+    }
+
+    /** Where the cells end in {@link #array}. */
+    public int limit() {
+        return in.position() + in.remaining();
     }
 
     private void takeNeighbour(byte[] bytes, int at) {

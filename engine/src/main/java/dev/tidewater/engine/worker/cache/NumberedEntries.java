@@ -5,6 +5,9 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.worker.state.StoredBytes;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Map;
 
@@ -13,6 +16,7 @@ import java.util.Map;
  * memory that it allocates, so no key is boxed.
  */
 final class NumberedEntries<V> {
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int GROWTH = 8;
 
     /** Beyond this, unused room matters more than copying does. */
@@ -68,36 +72,50 @@ final class NumberedEntries<V> {
     /** Adds the cells that follow the one on which a reader stands, which must be the last entry. */
     void addFollowing(CellReader cell) {
         try {
-            int lastByte = keyStart + Long.BYTES - 1;
-            long number = entries.getLast().getKey();
-            addNeighbours(cell, number);
+            makeRoomFor(cell);
+            addShortCells(cell);
             while (cell.next()) {
-                // To read eight bytes of which one has just been written stalls the processor.
-                number = cell.sharedLength() == lastByte && cell.nameLength() == lastByte + 1
-                        ? (number & ~0xFFL) | (cell.name()[lastByte] & 0xFF)
-                        : Codecs.LONG.decode(cell.name(), keyStart, cell.nameLength() - keyStart);
-                entries.add(new Numbered<>(number, codec.decode(cell.array(), cell.valueStart(), cell.valueLength())));
-                addNeighbours(cell, number);
+                entries.add(new Numbered<>(
+                        Codecs.LONG.decode(cell.name(), keyStart, cell.nameLength() - keyStart),
+                        codec.decode(cell.array(), cell.valueStart(), cell.valueLength())));
+                addShortCells(cell);
             }
         } catch (BadRecordException e) {
             throw StoredBytes.unsuited(e);
         }
     }
 
-    private void addNeighbours(CellReader cell, long number) {
-        byte[] cells = cell.array();
-        int at = cell.valueStart();
-        int length = cell.valueLength();
-        int stride = cell.neighbourBytes();
-        int count = cell.passNeighbours();
-        while (capacity < entries.size() + count) {
+    private void makeRoomFor(CellReader cell) {
+        int expected = entries.size() + (cell.limit() - cell.end()) / cell.neighbourBytes();
+        while (capacity < expected) {
             capacity *= capacity < MAX_SIZE_FOR_FAST_GROWTH ? GROWTH : 2;
         }
         entries.ensureCapacity(capacity);
-        for (int i = 0; i < count; i++) {
-            at += stride;
-            V value = codec.decode(cells, at, length);
-            entries.add(new Numbered<>((number & ~0xFFL) | CellReader.lastByteOfNeighbour(cells, at), value));
+    }
+
+    /** Goes on for as long as each of a cell's lengths takes one byte. It keeps its place in registers, and puts no name together. */
+    private void addShortCells(CellReader cell) {
+        byte[] cells = cell.array();
+        int nameLength = keyStart + Long.BYTES;
+        int limit = cell.limit();
+        int at = cell.end();
+        long word = cell.lastWordOfName();
+        while (at < limit) {
+            int suffix = cells[at + 1];
+            if (cells[at] + suffix != nameLength || suffix < 0) {
+                break;
+            }
+            int sizeAt = at + 2 + suffix;
+            int size = cells[sizeAt];
+            if (size <= 0) {
+                break;
+            }
+            long fresh = suffix < Long.BYTES ? (1L << suffix * Byte.SIZE) - 1 : -1;
+            word = (word & ~fresh) | ((long) WORDS.get(cells, sizeAt - Long.BYTES) & fresh);
+            V value = codec.decode(cells, sizeAt + 1, size - 1);
+            entries.add(new Numbered<>(word ^ Long.MIN_VALUE, value));
+            at = sizeAt + size;
         }
+        cell.skipTo(at, word);
     }
 }
