@@ -43,6 +43,7 @@
 - [Why the first version was cheaper, and what storing results once would gain](decisions/cost-against-the-first-version.md)
 - [Why an event costs three times as much at a steady rate](decisions/cost-at-a-steady-rate.md)
 - [Commit interval, journal size and the JVM's collector](decisions/cost-of-a-commit.md)
+- [The cost of a scan](decisions/cost-of-a-scan.md)
 - [What an event costs](decisions/cost-of-an-event.md)
 - [A broadcast lookup sees a recorded cut, and waits for its turn](decisions/cuts-and-turns-for-lookups.md)
 - [Telling a dead machine from a paused process](decisions/dead-machines.md)
