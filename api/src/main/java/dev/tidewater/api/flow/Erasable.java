@@ -144,12 +144,13 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
     }
 
     /**
-     * Whether it is a change from before the erasure was added, to a key that has state from before the operator had a watermark. Nothing says
-     * how old that state is, so a row that follows a deletion must save it. The watermark waits for all such changes.
+     * Whether it is a change from before the erasure was added, to a key that has state from then. The watermark waits for a load, so any state
+     * is. It may hold records of any time, since the operator did not wait for the watermark, and so a row that follows a deletion must save it.
      */
     private boolean meetsUndatedState(Context context) {
-        return context.timers().watermarkMillis() == Long.MIN_VALUE
-                && SourceMark.of(context).filter(SourceMark::isHistory).isPresent()
+        return SourceMark.of(context)
+                        .filter(mark -> mark.metMillis() == SourceMark.LOADED_HISTORY)
+                        .isPresent()
                 && erased.stream().anyMatch(state -> hasAny(state, context));
     }
 
@@ -178,7 +179,11 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
             if (change.value()) {
                 order.changes().hold(either, timeOf(either, context), placer, either, context);
             } else if (meetsUndatedState(context)) {
-                order.dropWithin(Long.MIN_VALUE, Long.MAX_VALUE - 1, held -> held instanceof Either.Right, context);
+                order.dropWithin(
+                        context.timers().watermarkMillis() + 1,
+                        Long.MAX_VALUE - 1,
+                        held -> held instanceof Either.Right,
+                        context);
             } else {
                 order.changes().pullAhead(timeOf(either, context), placer, context);
             }

@@ -2,6 +2,7 @@ package dev.tidewater.api.spi;
 
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -24,6 +25,9 @@ public record SourceMark(int generation, long offset, long metMillis, int origin
 
     /** The same for one that was late there, and so has lost its own time. */
     public static final long LATE_HISTORY = ON_TIME + 2;
+
+    /** The same for one that is part of a load, during which no later stage's watermark moves. */
+    public static final long LOADED_HISTORY = ON_TIME + 3;
 
     public static final long UNKNOWN_PARTITION = -1;
 
@@ -57,9 +61,11 @@ public record SourceMark(int generation, long offset, long metMillis, int origin
     }
 
     public static boolean hasErasures(Job job) {
-        return job.stages().stream()
-                .flatMap(stage -> stage.states().stream())
-                .anyMatch(state -> state.name().endsWith("." + ERASED_AT));
+        return job.stages().stream().anyMatch(SourceMark::hasAnErasure);
+    }
+
+    public static boolean hasAnErasure(Stage<?, ?> stage) {
+        return stage.states().stream().anyMatch(state -> state.name().endsWith("." + ERASED_AT));
     }
 
     /** For a late result of a window. Those of one turn keep the order of their arrival. */
@@ -122,6 +128,6 @@ public record SourceMark(int generation, long offset, long metMillis, int origin
     }
 
     public boolean isHistory() {
-        return metMillis == HISTORY || metMillis == LATE_HISTORY;
+        return metMillis >= HISTORY && metMillis <= LOADED_HISTORY;
     }
 }

@@ -65,11 +65,27 @@ class AddedErasureTest {
         assertThat(countsOfAnnAroundTheChange()).containsExactly("1", count);
     }
 
+    /** A count does not wait for the watermark until it has an erasure. */
+    @Test
+    void alsoIfAQuietPartitionKeepsTheWatermarkBehindTheDeletion() {
+        staged.start(1);
+        moveTime();
+        staged.send("customers", "ann", null);
+        pass(1);
+        staged.send("customers", "ann", "signed up again");
+
+        assertThat(countsOfAnnAround(() -> pass(5))).containsExactly("1", "2");
+    }
+
     private List<String> countsOfAnnAroundTheChange() {
         staged.start(1);
+        return countsOfAnnAround(this::moveTime);
+    }
+
+    private List<String> countsOfAnnAround(Runnable beforeTheChange) {
         pass(10);
         staged.send("uses", "a meter", "ann");
-        moveTime();
+        beforeTheChange.run();
 
         staged.offer(job(true, true), List.of(), InputStarts.NONE, List.of("new"));
         staged.completeChange();

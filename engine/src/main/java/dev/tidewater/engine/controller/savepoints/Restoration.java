@@ -2,7 +2,6 @@ package dev.tidewater.engine.controller.savepoints;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
-import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
@@ -35,7 +34,6 @@ import dev.tidewater.engine.storage.schema.ExampleValues;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.SchemaVerdict;
 import dev.tidewater.engine.storage.schema.Vouching;
-import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -188,7 +186,8 @@ public final class Restoration {
 
     private static void decide(
             LeaderContext context, Origin origin, Savepoint savepoint, JobTopology found, List<Checkpoint> parts) {
-        JobTopology layout = withLoadsForErasures(TurnStages.noteIn(found, parts), context.job(), parts);
+        JobTopology layout =
+                ErasureLoads.noteIn(TurnStages.noteIn(found, parts), context.job(), savepoint, origin, parts);
         List<Checkpoint> starts = new ArrayList<>();
         for (Checkpoint part : cutBetweenGrains(
                 parts,
@@ -203,24 +202,6 @@ public final class Restoration {
         context.decisions()
                 .decide(new ControlEvent.Restored(
                         layout, starts, SchemaHistory.of(savepoint, writersOf(savepoint, origin))));
-    }
-
-    /**
-     * An import may have no watermark, which would tell an erasure that its table's history is older than the state. That history is then
-     * loaded as in a new job, so that no tombstone takes effect before the row that follows it is known.
-     */
-    private static JobTopology withLoadsForErasures(JobTopology layout, Job job, List<Checkpoint> parts) {
-        if (!SourceMark.hasErasures(job)
-                || parts.stream().anyMatch(part -> part.highestWatermark() != WatermarkRule.NONE)) {
-            return layout;
-        }
-        JobTopology loading = layout;
-        for (int stage = 0; stage < job.stages().size(); stage++) {
-            if (job.stages().get(stage).readsVersions()) {
-                loading = loading.with(stage, layout.inputs().get(stage).state().withLoadsVersions(true));
-            }
-        }
-        return loading;
     }
 
     private static JobTopology withVerdicts(JobTopology layout, Savepoint savepoint, List<StageStart.Mode> modes) {

@@ -223,7 +223,8 @@ public final class JobCall<K, V>
                 () -> joins.nameInMarks(partition),
                 offset -> versionLoads != null
                         && offset < versionLoads.historyEndOf(partition)
-                        && features.has(Feature.ERASED_HISTORY));
+                        && features.has(Feature.ERASED_HISTORY),
+                () -> versionLoads != null && versionLoads.endOf(partition) != VersionLoads.NONE);
         this.layout = layout;
         this.latestLayout = joins::layout;
         this.clock = clock;

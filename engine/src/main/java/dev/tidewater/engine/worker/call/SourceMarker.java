@@ -28,6 +28,7 @@ final class SourceMarker {
     private final BooleanSupplier needsOrigins;
     private final BooleanSupplier needsRowOrder;
     private final LongSupplier partition;
+    private final BooleanSupplier isLoad;
 
     /** Null unless the stage may read the table of an erasure. */
     private final @Nullable LongPredicate isHistory;
@@ -42,7 +43,9 @@ final class SourceMarker {
             BooleanSupplier needsOrigins,
             BooleanSupplier needsRowOrder,
             LongSupplier partition,
-            LongPredicate isHistory) {
+            LongPredicate isHistory,
+            BooleanSupplier isLoad) {
+        this.isLoad = isLoad;
         this.isHistory = stage.readsVersions() && SourceMark.hasErasures(job) ? isHistory : null;
         this.partition = partition;
         this.needsRowOrder = needsRowOrder;
@@ -88,7 +91,8 @@ final class SourceMarker {
         if (isHistory != null
                 && isHistory.test(records.offsets()[index])
                 && (!countsLater || place.generation() == 0)) {
-            return markAt(place, lateMillis.isPresent() ? SourceMark.LATE_HISTORY : SourceMark.HISTORY, records, index);
+            long unloaded = lateMillis.isPresent() ? SourceMark.LATE_HISTORY : SourceMark.HISTORY;
+            return markAt(place, isLoad.getAsBoolean() ? SourceMark.LOADED_HISTORY : unloaded, records, index);
         }
         return markAt(place, countsLater ? place.watermark().millis() : SourceMark.ON_TIME, records, index);
     }
