@@ -839,9 +839,12 @@
 - [TD7. After an upgrade that allows more lateness, `deduplicate` lets repeats through](bugs/bug-TD7-more-lateness-lets-repeats-through.md)
 - [TD8. If its input loses unread records, a job with `--until` waits in silence or reads later ones](bugs/bug-TD8-an-input-is-cut-short-of-its-end.md)
 - [TE1. Compaction during the first load of an `asTable()` gave a wrong join](bugs/bug-TE1-as-table-in-a-backlog.md)
+- [TE1b. One straggler in a gap gives other keys the rows of the gap's end](bugs/bug-TE1b-a-straggler-spoils-a-gap.md)
 - [TE2. A late row was mapped once for each join](bugs/bug-TE2-late-row-mapped-twice.md)
+- [TE2b. A restore that adds a lookup before a `keyBy` gives the lookups behind it later rows](bugs/bug-TE2b-a-table-added-before-a-key-by.md)
 - [TE4. A join replaced the author's own `onLate`](bugs/bug-TE4-on-late-replaced.md)
 - [TE5. A long call that met eleven pauses still committed the job's fallback](bugs/bug-TE5-eleventh-pause.md)
+- [TE5b. In a gap, a slightly slow sender misses the changes of a slightly fast writer](bugs/bug-TE5b-two-small-errors-add-up.md)
 - [TE6. One early timer kept a value from expiring for a whole backfill](bugs/bug-TE6-early-timer-keeps-a-value-alive.md)
 - [TF1. JSON state whose getter gives a default for null blocked its range](bugs/bug-TF1-getter-with-a-default.md)
 - [TF2. A number in a JSON input passed for a constant of an enum whose codes are text](bugs/bug-TF2-number-for-an-enum-with-codes.md)

@@ -8,8 +8,10 @@ It was found in an outside audit of 47b3386f1. In the simulator, one event was 3
 ## Cause
 A backlog does not show which sender stamped a record. So that a slow one misses no change, every lookup in a gap gets the allowance for the worst clock of the ten minutes before. An attempt to keep that allowance by key failed, as KN4a's page tells.
 
+A record that arrives in the gap with a timestamp from before it does the same to windows, and to events behind a `keyBy`, if it raises its partition's watermark. The timers that it fires must see the gap's end, and later ones never see less. [TE1b](bug-TE1b-a-straggler-spoils-a-gap.md) has the options.
+
 ## Test
-`GapsInTheTicksTest.alsoIfOneEventBeforeItWasStampedEarly` is expected to fail. It passes without that event.
+`GapsInTheTicksTest.alsoIfOneEventBeforeItWasStampedEarly` is expected to fail. It passes without that event. So is `StampsInAGapTest.soDoesOneThatRaisesTheWatermark`.
 
 ## A way around it
 Leave a controller running, or give both topics `LogAppendTime`.

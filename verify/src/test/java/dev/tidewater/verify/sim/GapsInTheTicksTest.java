@@ -13,6 +13,7 @@ import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.engine.KnownBug;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
@@ -218,8 +220,33 @@ class GapsInTheTicksTest {
         assertNone(wrong);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"rules", ROWS})
+    void alsoIfItReadsThatBeforeAKeyBy(String topic) {
+        BroadcastTable<String, String> added =
+                topic.equals(ROWS) ? StagedLookups.PRICES : new BroadcastTable<>(topic, TEXT, TEXT);
+
+        List<Priced> wrong = eventsAfterARestore(
+                remindingBehindAKeyBy(events -> events),
+                remindingBehindAKeyBy(events -> events.join(added, _ -> "rule", (event, _) -> event)),
+                12);
+
+        // The backlog's first event fires a reminder of some rounds before.
+        assertNone(wrong.stream().skip(1).toList());
+    }
+
+    private static Job remindingBehindAKeyBy(UnaryOperator<Flow<String, String>> before) {
+        return StagedLookups.pricing(pipeline -> before.apply(StagedLookups.timedEvents(pipeline))
+                .keyBy(_ -> "all", TEXT, TEXT)
+                .process("reminder", new Reminding()));
+    }
+
     private static List<Priced> eventsAfterARestoreWith(Job next) {
-        StagedLookups job = new StagedLookups(StagedLookups.pricingEvents());
+        return eventsAfterARestore(StagedLookups.pricingEvents(), next, 13);
+    }
+
+    private static List<Priced> eventsAfterARestore(Job first, Job next, int results) {
+        StagedLookups job = new StagedLookups(first);
         job.cluster.kafka().grow("rules", 1);
         job.start();
         SavepointId saved = job.saveAndLoseTheJob();
@@ -231,7 +258,7 @@ class GapsInTheTicksTest {
                 new Origin(saved, JobSchema.of(next, List.of()), false, Assertions::fail).allowingRepeats());
         job.rescaleToOne();
         job.pass(30);
-        return job.mispriced(13);
+        return job.mispriced(results);
     }
 
     private static List<Priced> windowsAfterAStopOf(Function<Cluster, List<Machine>> stopped) {

@@ -245,7 +245,7 @@ final class PartitionTurns implements ReadListener {
             case Read read -> {
                 if (isNew || !WindowCuts.isExact(ready)) {
                     boolean isPassed = read.offset() < queue.position();
-                    take(read, cuts.turnOf(ready, windowNanos, read.records, read.next, isPassed));
+                    take(read, turnOf(read, ready, isPassed));
                 }
                 if (schedule != null) {
                     schedule.onRecord(ready.byMillis());
@@ -284,6 +284,18 @@ final class PartitionTurns implements ReadListener {
         }
         ready = cuts.withEveryTable(found, windowNanos);
         return true;
+    }
+
+    /**
+     * Steps and due times never fall again, so a straggler's turn at the end of a gap would be that of all the records behind it. It takes its
+     * place in the partition's order instead, unless the timers that it fires need that turn.
+     */
+    private Turn turnOf(Read read, RecordWindow whole, boolean isPassed) {
+        if (cuts.isStraggler(whole, read.records, read.next)
+                && (read.befores == null || !read.befores.isRaisedBy(read.next))) {
+            return cuts.earliestTurnIn(whole, windowNanos).seeingAtLeast(running.cut());
+        }
+        return cuts.turnOf(whole, windowNanos, read.records, read.next, isPassed);
     }
 
     private void take(Read read, Turn own) {

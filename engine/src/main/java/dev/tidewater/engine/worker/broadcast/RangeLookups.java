@@ -90,6 +90,7 @@ public final class RangeLookups {
                 copies.readBy(stage),
                 shared.clock,
                 () -> shared.joins.has(Feature.BACKFILL_BY_TABLE),
+                !joins.receiversOfTurns(stageNumber).isEmpty(),
                 start.broadcastPast().filter(BroadcastPast::hasBegun),
                 createdMillis);
         this.stamps = new StampRule(stage, stageNumber, tables, joins, shared.clock, progress, lastPast);

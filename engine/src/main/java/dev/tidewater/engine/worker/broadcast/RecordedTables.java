@@ -21,6 +21,7 @@ final class RecordedTables {
     private final List<TableCopy<?, ?>> copies;
     private final TimeOfDay clock;
     private final BooleanSupplier isByTable;
+    private final boolean sendsToLookups;
     private final Set<TableCopy<?, ?>> begun = new LinkedHashSet<>();
     private boolean areChecked;
     private boolean hasBegun;
@@ -33,15 +34,18 @@ final class RecordedTables {
 
     /**
      * @param isByTable whether the job's feature level lets each table begin at a time of its own
+     * @param sendsToLookups whether a later stage reads tables too. The range's beginning then counts for those, whatever becomes of its own
      * @param createdMillis when the job was created, if the range has read nothing since; otherwise 0
      */
     RecordedTables(
             List<TableCopy<?, ?>> copies,
             TimeOfDay clock,
             BooleanSupplier isByTable,
+            boolean sendsToLookups,
             Optional<BroadcastPast> inherited,
             long createdMillis) {
         this.isByTable = isByTable;
+        this.sendsToLookups = sendsToLookups;
         this.createdMillis = inherited.isEmpty() ? createdMillis : 0;
         List<Table> known = inherited.map(BroadcastPast::tables).orElse(List.of());
         this.copies = copies;
@@ -76,10 +80,15 @@ final class RecordedTables {
         if (hasBegun && !isMended) {
             return true;
         }
+        boolean keepsItsBeginning = sendsToLookups && sinceMillis > 0;
         if (isByTable.getAsBoolean()
-                && copies.stream().anyMatch(copy -> continued(copy).isPresent())) {
+                && (keepsItsBeginning
+                        || copies.stream().anyMatch(copy -> continued(copy).isPresent()))) {
             tables = copies.stream().map(this::beginIfNew).toList();
-            sinceMillis = tables.stream().mapToLong(this::sinceMillisOf).min().orElseThrow();
+            if (!keepsItsBeginning) {
+                sinceMillis =
+                        tables.stream().mapToLong(this::sinceMillisOf).min().orElseThrow();
+            }
         } else {
             beginAll();
         }

@@ -124,6 +124,21 @@ final class StampRule {
     }
 
     /**
+     * Whether a record is stamped outside the gap in which it arrived, so that {@link #timeOf} gives it the end of that or a later time. A gap
+     * that reaches back beyond the range's beginning has a backfill instead.
+     */
+    boolean isStragglerIn(RecordWindow gap, Records records, int index) {
+        long fromMillis = joins.clock().timeOfDayAt(gap.afterMillis(), clock);
+        long untilMillis = joins.clock().timeOfDayAt(gap.byMillis(), clock);
+        long stampMillis = records.timestamps()[index];
+        if (fromMillis <= tables.sinceMillis()
+                || !(SourceTime.isEarly(stampMillis, fromMillis) || SourceTime.isEarly(untilMillis, stampMillis))) {
+            return false;
+        }
+        return timeOf(sourceOf(records, index)).untilMillis() >= untilMillis;
+    }
+
+    /**
      * Takes note of a record that Kafka did not have yet at a time of day. Returns whether no sender's clock has lately seemed slow. A wide window
      * shows only part of an error, so half of what a sound sender may take is enough for a suspicion.
      */

@@ -46,9 +46,9 @@ final class SteadySkew {
     /** Only a stamp from before Kafka last lacked its event is surely behind. A late read alone may be this worker's own doing. */
     private void noteSlowest(SourceTime event, long tablesDelayMillis) {
         boolean isBehind = event.sentAfterMillis() - event.stampMillis() - tablesDelayMillis >= MIN_MILLIS;
-        long shown = isBehind
-                ? Math.min(event.readMillis() - event.stampMillis() - tablesDelayMillis, SourceTime.SENDING_MILLIS)
-                : 0;
+        // What makes up for a writer's fast clock gives no sound sender later rows.
+        long mostMillis = Math.min(MAX_MILLIS, SourceTime.SENDING_MILLIS + Math.max(0, -tablesDelayMillis));
+        long shown = isBehind ? Math.min(event.readMillis() - event.stampMillis() - tablesDelayMillis, mostMillis) : 0;
         if (event.readMillis() - slowestAtMillis > ClockError.MEMORY_MILLIS) {
             slowestMillis = 0;
         }

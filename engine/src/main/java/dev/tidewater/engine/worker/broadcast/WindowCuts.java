@@ -130,6 +130,26 @@ final class WindowCuts {
         return new Turn(dueMillis, cut, Optional.of(window.cut()));
     }
 
+    /** Whether a record's timestamp lies outside its gap, and its own lookups will see the end of that whichever cut its turn begins at. */
+    boolean isStraggler(RecordWindow window, Records records, int index) {
+        return window.isGap()
+                && !isExact(window)
+                && shared.joins().has(Feature.TIMERS_BY_STAMPS)
+                && stamps.isStragglerIn(window, records, index);
+    }
+
+    /** It leaves each lookup all the versions of a gap to choose from. */
+    Turn earliestTurnIn(RecordWindow gap, long knownNanos) {
+        return new Turn(
+                gap.afterMillis(),
+                cutByStamps(timeOfDayAt(gap.afterMillis()), gap, knownNanos),
+                Optional.of(gap.cut()));
+    }
+
+    private long timeOfDayAt(long millis) {
+        return shared.order().clock().timeOfDayAt(millis, shared.clock());
+    }
+
     /** For a time of the job's own clock that lies in a gap. */
     Turn turnAt(long millis, RecordWindow gap, long knownNanos) {
         LookupTime time = LookupTime.at(shared.clock().nowMillis() - (nowMillis() - millis), false);

@@ -926,6 +926,9 @@ public final class InputQueue implements RangeInput {
             }
         }
         readWatermark = readWatermark.raisedTo(from.source().watermarkAt(untilOffset));
+        if (beforeAll != null) {
+            beforeAll.endWith(readWatermark);
+        }
         if (count == 0) {
             // The batch is not queued, so the watermark must not keep it either.
             var _ = readWatermark.millis();
