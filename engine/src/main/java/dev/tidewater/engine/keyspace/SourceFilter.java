@@ -63,6 +63,20 @@ public final class SourceFilter {
                 : generation == source.generation() && Integer.remainderUnsigned(placement, history.homes()) == home;
     }
 
+    /** Whether a later source may have records of a key that this one takes. */
+    public boolean mayPassOn(byte[] bytes, int keyStart, int keyLength) {
+        if (partitioner == Partitioner.NONE || keyLength < 1) {
+            return true;
+        }
+        int placement = Keys.hashBy(partitioner, bytes, keyStart, keyLength);
+        for (int generation = source.generation(); generation <= starts.size(); generation++) {
+            if (!history.places(generation, placement, source.partition())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private int growthsBefore(int hash, long offset, boolean byCuts) {
         int count = starts.size();
         while (count > 0

@@ -128,14 +128,26 @@ final class InputTurns implements TurnSource, Arrivals {
 
     @Override
     public @Nullable RecordWindow windowOf(InputQueue source, long offset, int leaderEpoch) {
+        RecordWindow window = wholeWindowOf(source, offset, leaderEpoch);
+        return window == null ? null : cuts.inOrderOf(window, turnsOf(source).turnAt(offset));
+    }
+
+    @Override
+    public @Nullable RecordWindow windowOfUnread(InputQueue source, long offset, int leaderEpoch, long stampMillis) {
+        RecordWindow window = wholeWindowOf(source, offset, leaderEpoch);
+        return window == null ? null : cuts.inOrderOfStamp(window, stampMillis);
+    }
+
+    private @Nullable RecordWindow wholeWindowOf(InputQueue source, long offset, int leaderEpoch) {
         return turnsOf(source).advanceThrough(offset)
                 ? ends.windows().find(source.range().partition(), offset, leaderEpoch)
                 : null;
     }
 
     @Override
-    public long endOfWindowAt(InputQueue source, long offset) {
-        return ends.windows().endOfWindowAt(source.range().partition(), offset);
+    public long endOf(RecordWindow window, InputQueue source, long offset) {
+        long end = ends.windows().endOfWindowAt(source.range().partition(), offset);
+        return window.isGap() ? turnsOf(source).endOfTurnAt(offset, end) : end;
     }
 
     @Override

@@ -196,6 +196,13 @@ final class PartitionTurns implements ReadListener {
         return run == null ? Turn.NONE : run.getValue();
     }
 
+    /** Where the records end that share the turn of one which has been found. In a gap that can be before the end of its window. */
+    long endOfTurnAt(long offset, long windowEnd) {
+        long end = advanceThrough(windowEnd - 1) ? windowEnd : Math.min(windowEnd, foundUntil);
+        Long next = turns.higherKey(offset);
+        return next == null ? end : Math.min(end, next);
+    }
+
     /** No record from the position on has a turn that is due earlier. */
     long dueMillis() {
         return turnAt(Math.min(queue.position(), foundUntil - 1)).dueMillis();

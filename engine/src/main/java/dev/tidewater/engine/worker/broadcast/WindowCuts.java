@@ -132,10 +132,7 @@ final class WindowCuts {
 
     /** Whether a record's timestamp lies outside its gap, and its own lookups will see the end of that whichever cut its turn begins at. */
     boolean isStraggler(RecordWindow window, Records records, int index) {
-        return window.isGap()
-                && !isExact(window)
-                && shared.joins().has(Feature.TIMERS_BY_STAMPS)
-                && stamps.isStragglerIn(window, records, index);
+        return isOrderedByStamps(window) && stamps.isStragglerIn(window, records, index);
     }
 
     /** It leaves each lookup all the versions of a gap to choose from. */
@@ -181,6 +178,30 @@ final class WindowCuts {
                     && copy.latestChangeMillisIn(window.cut()) <= lastMillis + SourceTime.PROMPT_MILLIS;
         }
         return doFit;
+    }
+
+    /** The window by which a record takes its place among other partitions'. In a gap it has the cut and the time that its timestamp has chosen. */
+    RecordWindow inOrderOf(RecordWindow window, Turn turn) {
+        if (!isOrderedByStamps(window) || !namesEveryTable(turn.cut())) {
+            return window;
+        }
+        long millis = Math.max(window.afterMillis(), Math.min(turn.dueMillis(), window.byMillis()));
+        return new RecordWindow(millis, millis, true, window.cutBefore(), turn.cut());
+    }
+
+    /** The same for a record that has no turn yet. It is null until the worker's copies have come far enough. */
+    @Nullable
+    RecordWindow inOrderOfStamp(RecordWindow window, long stampMillis) {
+        if (!isOrderedByStamps(window) || !namesEveryTable(window.cut())) {
+            return window;
+        }
+        long millis = nowMillis() - (shared.clock().nowMillis() - Math.max(0, stampMillis));
+        return isReadyFor(window, nanos()) ? inOrderOf(window, turnAt(millis, window, nanos())) : null;
+    }
+
+    /** Whether the records of a window can have several turns, which their timers go by too. */
+    boolean isOrderedByStamps(RecordWindow window) {
+        return window.isGap() && !isExact(window) && shared.joins().has(Feature.TIMERS_BY_STAMPS);
     }
 
     /** For the timers that a record fires. Where they see the end of a gap, they see the latest of a table whose end is unknown. */

@@ -10,12 +10,19 @@ public interface Arrivals {
     /** They are not below feature level 3. */
     boolean areRecorded();
 
-    /** That of a source's record, or of the next that it will read. It is null until the turns of all that it has read up to there are known. */
+    /**
+     * That of a source's record. In a gap it is narrowed to what the record's timestamp has chosen. It is null until the turns of all that the
+     * source has read up to there are known.
+     */
     @Nullable
     RecordWindow windowOf(InputQueue source, long offset, int leaderEpoch);
 
+    /** The same for the next record that it will read. In a gap that is only about right. */
+    @Nullable
+    RecordWindow windowOfUnread(InputQueue source, long offset, int leaderEpoch, long stampMillis);
+
     /** Where the records end that share the window of one which has been found. */
-    long endOfWindowAt(InputQueue source, long offset);
+    long endOf(RecordWindow window, InputQueue source, long offset);
 
     /** What a source has yet to read reached Kafka after this time. Nothing is known until the turns of all that it has read are. */
     long unreadAfterMillis(InputQueue source);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A record whose cut the range has reached goes on at once, so while the tables are quiet nothing waits. Any other waits until no source can
  * have one with an earlier cut. A key's order comes first: a record passes its {@link GenerationGate} only if it is proven to have come before all
- * that the earlier sources have left. Otherwise those go first.
+ * that the earlier sources have left of the keys which have moved. Otherwise those go first.
  *
  * <p>A large record must not wait in memory, since the loan for it may be the one that an earlier record needs. So its source takes only a
  * {@linkplain InputQueue.Glimpse glimpse} of it, which is enough to find its place. It is read again once it has been promised its turn.
@@ -30,7 +30,11 @@ final class CutOrder {
         private boolean isCleared() {
             return source.source.generation() == 0
                     || lastOffset < source.queue.clearedUntil
-                    || lastOffset == source.queue.promisedOffset;
+                    || isPromised();
+        }
+
+        private boolean isPromised() {
+            return lastOffset == source.queue.promisedOffset;
         }
 
         /** Of two with one cut, the earlier is the likelier to pass its gate. */
@@ -72,6 +76,10 @@ final class CutOrder {
         Run first = null;
         for (Run head : heads) {
             if (head.isCleared() && reached.includes(head.window.cut())) {
+                return head;
+            }
+            if (head.isPromised()) {
+                reached = head.window.cut().laterOf(reached);
                 return head;
             }
             first = first == null || head.goesBefore(first) ? head : first;
@@ -119,7 +127,7 @@ final class CutOrder {
     }
 
     private @Nullable Run headOf(SourceQueue source, InputQueue.Glimpse large) {
-        RecordWindow window = arrivals.windowOf(source.queue, large.offset(), large.leaderEpoch());
+        RecordWindow window = arrivals.windowOfUnread(source.queue, large.offset(), large.leaderEpoch(), large.stampMillis());
         return window == null ? null : new Run(source, 0, large.offset(), large.leaderEpoch(), window);
     }
 
@@ -130,7 +138,7 @@ final class CutOrder {
         if (window == null) {
             return null;
         }
-        long endOffset = arrivals.endOfWindowAt(source.queue, share.offsetOf(from));
+        long endOffset = arrivals.endOf(window, source.queue, share.offsetOf(from));
         int until = from + 1;
         while (until < share.count && share.offsetOf(until) < endOffset) {
             until++;
@@ -148,15 +156,21 @@ final class CutOrder {
                     heads.stream().filter(it -> it.source == earlier).findAny().orElse(null);
             // Ticks are worth reading only if the other's turn would do harm.
             boolean readsTicks = head != null && run.seesLessThan(head);
+            // In a gap, nothing shows the order of two partitions. It does not matter for keys that are only in one.
+            boolean searches = readsTicks && run.window.isGap();
+            if (searches) {
+                earlier.movedKeys.searchQueue(earlier.admittedUntil());
+            }
             Optional<Boolean> precedes = arrivals.surelyPrecedes(
                     run.source.queue,
                     run.lastOffset,
                     run.leaderEpoch,
                     earlier.queue,
-                    earlier.admittedUntil(),
+                    earlier.orderedUntil(),
                     readsTicks);
             if (!precedes.orElse(false)) {
-                return precedes.isEmpty() || head == null || mayBeOvertaken(head) ? null : throughGate(head);
+                boolean waits = precedes.isEmpty() || (searches && earlier.movedKeys.readOn());
+                return waits || head == null || mayBeOvertaken(head) ? null : throughGate(head);
             }
         }
         return run;

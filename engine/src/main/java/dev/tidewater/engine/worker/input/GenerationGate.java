@@ -91,7 +91,7 @@ final class GenerationGate {
 
     private boolean isMet(Clearance clearance) {
         for (int i = 0; i < earlier.size(); i++) {
-            if (earlier.get(i).admittedUntil() < clearance.earlierEnds().get(i)) {
+            if (earlier.get(i).orderedUntil() < clearance.earlierEnds().get(i)) {
                 return false;
             }
         }

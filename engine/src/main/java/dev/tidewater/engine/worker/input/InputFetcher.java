@@ -93,6 +93,7 @@ public final class InputFetcher {
     private final TombstoneGuard tombstones;
     private final DeletedRows deletedRows;
     private final PreloadReader preloads;
+    private final SearchReads searchReads;
     private final PlacementWatches placements;
     private IntPredicate takesTombstones = _ -> false;
     private IntPredicate needsOnlyLatestRows = _ -> false;
@@ -147,6 +148,7 @@ public final class InputFetcher {
                 onInput);
         this.placements = new PlacementWatches(ports.loop());
         this.preloads = new PreloadReader(ports, settings.blockBytes());
+        this.searchReads = new SearchReads(ports, this::layout, this::readBytes, onInput);
         layout.inputs().forEach(_ -> partitionChecks.add(newCheck(partitionChecks.size())));
         this.idlePartitions = new IdlePartitions(ports.loop(), ports.log(), onInput);
         this.lastWatchNanos = ports.loop().nanos();
@@ -238,7 +240,7 @@ public final class InputFetcher {
                     ? home
                     : open(new Range(layout.partitionOf(range, source), range.slice()), -1);
             queue.takeOnly(new SourceFilter(history, partitioner, index, source));
-            sources.add(new SourceQueue(source, queue));
+            sources.add(new SourceQueue(source, queue, new MovedKeySearch(queue, searchReads)));
         }
         return new MergedInput(this, ports.loop(), sources, start, history.growths());
     }
@@ -318,7 +320,7 @@ public final class InputFetcher {
         hops.checkTime(now);
         budget.collectLoans();
         budget.divide(queues.values());
-        int readBytes = Math.clamp(budget.readBytes(), 1, Math.max(1, queueBytes / 2));
+        int readBytes = readBytes();
         List<InputQueue> borrowers = new ArrayList<>();
         for (List<InputQueue> open : queues.values()) {
             open.sort(Comparator.comparingLong(InputQueue::readOffset));
@@ -345,6 +347,10 @@ public final class InputFetcher {
             }
         }
         readLargeRecords(borrowers, now);
+    }
+
+    private int readBytes() {
+        return Math.clamp(budget.readBytes(), 1, Math.max(1, queueBytes / 2));
     }
 
     private void readLargeRecords(List<InputQueue> borrowers, long now) {

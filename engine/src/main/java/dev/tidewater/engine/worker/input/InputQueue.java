@@ -37,7 +37,7 @@ public final class InputQueue implements RangeInput {
     record IdleClaim(InputQueue queue, long offset, long watermark) {}
 
     /** A record that it has read only to learn where it lies. */
-    record Glimpse(long offset, int leaderEpoch) {}
+    record Glimpse(long offset, int leaderEpoch, long stampMillis) {}
 
     /** The range's records in one batch. */
     static final class Share {
@@ -753,7 +753,7 @@ public final class InputQueue implements RangeInput {
         if (takesOnlyAGlimpseOf(batch)) {
             readOffset = records.offsets()[0];
             largeRecordOffset = readOffset;
-            glimpse = new Glimpse(readOffset, records.leaderEpoch());
+            glimpse = new Glimpse(readOffset, records.leaderEpoch(), records.timestamps()[0]);
             readEnds = readEnds.after(records);
             awaitedRecordBytes = 0;
             return;
@@ -953,7 +953,12 @@ public final class InputQueue implements RangeInput {
         retryAtNanos = batch.readNanos() + (clock.holdsBriefly() ? BRIEFLY_HELD_RETRY_NANOS : HELD_RETRY_NANOS);
     }
 
-    private boolean isOwn(InputBatch batch, int index) {
+    /** Whether a later source of its range may have records of the same key. */
+    boolean isOfAMovedKey(Records records, int index) {
+        return filter == null || filter.mayPassOn(records.data(), records.keyStarts()[index], records.keyLengths()[index]);
+    }
+
+    boolean isOwn(InputBatch batch, int index) {
         Records records = batch.records();
         int hash = batch.hashes()[index];
         long offset = records.offsets()[index];

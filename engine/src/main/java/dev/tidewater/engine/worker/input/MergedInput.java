@@ -117,6 +117,7 @@ public final class MergedInput implements RangeInput {
         sources.forEach(source -> {
             source.admitted = 0;
             source.admittedOfNext = 0;
+            source.movedKeys.forget();
         });
         gates.forEach(GenerationGate::shut);
     }
@@ -427,7 +428,8 @@ public final class MergedInput implements RangeInput {
 
     @Override
     public Optional<Problem> problem() {
-        return Stream.concat(queues().map(InputQueue::problem), gates.stream().map(GenerationGate::problem))
+        return Stream.of(queues().map(InputQueue::problem), gates.stream().map(GenerationGate::problem), sources.stream().map(source -> source.movedKeys.problem()))
+                .flatMap(problems -> problems)
                 .flatMap(Optional::stream)
                 .findFirst();
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class SourceQueue {
     final Source source;
     final InputQueue queue;
+    final MovedKeySearch movedKeys;
 
     /** How many of its queue's batches have turns. */
     int admitted;
@@ -27,7 +28,8 @@ final class SourceQueue {
     /** The earlier sources that have yet to come to the cut of its growth, as its {@link CutPassage} keeps them. */
     List<SourceQueue> floorAwaits = List.of();
 
-    SourceQueue(Source source, InputQueue queue) {
+    SourceQueue(Source source, InputQueue queue, MovedKeySearch movedKeys) {
+        this.movedKeys = movedKeys;
         this.source = source;
         this.queue = queue;
     }
@@ -69,7 +71,12 @@ final class SourceQueue {
         return next == null ? queue.readOffset() : next.offsetOf(admittedOfNext);
     }
 
-    /** The source's watermark at that offset. */
+    /** The same for only the records that a later source's may have to follow. */
+    long orderedUntil() {
+        return movedKeys.firstFrom(admittedUntil());
+    }
+
+    /** The source's watermark where its turns end. */
     long watermark() {
         InputQueue.Share next = next();
         if (next == null && anticipatesFloor()) {

@@ -99,8 +99,7 @@ final class RowRules {
     }
 
     private long latestForLookup(Sent cause, boolean isDirect) {
-        // A job measures a sender's clock by its own, so in a gap it allows for the error of either.
-        boolean isSound = recipe.traffic().hasSoundSenders() && recipe.troubles() != Troubles.Kind.WRONG_CLOCKS;
+        boolean isSound = recipe.traffic().hasSoundSenders();
         // Below the latest level these may see any later table, and their keys then keep it.
         if (recipe.raisesLevel()
                 && cause.arrivalMillis() < history.raisedAndCaughtUpMillis()
@@ -108,17 +107,11 @@ final class RowRules {
             return Long.MAX_VALUE;
         }
 
-        // In an input that grows, a key's events can run ahead of its timers through a gap, which is the open bug AU1b.
         return gaps.around(cause)
-                .map(gap -> isSound && !(Trait.LOOKUP_BY_A_TIMER.isIn(recipe) && haveUsesGrownBy(gap.untilMillis()))
+                .map(gap -> isSound
                         ? cause.arrivalMillis() + SOUND_GAP_MILLIS
                         : gap.untilMillis() + WINDOW_MILLIS)
                 .orElse(cause.arrivalMillis() + WINDOW_MILLIS);
-    }
-
-    /** By the script or by a disturbance. */
-    private boolean haveUsesGrownBy(long millis) {
-        return history.growthsOf(Script.USES).keySet().stream().anyMatch(grownMillis -> grownMillis <= millis);
     }
 
     /** Whether a job can tell that a change came before an event, although it does not know their arrivals in this time. */
