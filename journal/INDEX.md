@@ -855,6 +855,7 @@
 - [TF7. A job from an imported export adopted a grown output unasked](bugs/bug-TF7-import-adopts-a-grown-output.md)
 - [TG1. A null in JSON state came back as its field's default](bugs/bug-TG1-null-that-came-back-as-a-default.md)
 - [TG2. A job's own function for late events could change the row that a join got](bugs/bug-TG2-own-late-function-changed-the-row.md)
+- [TG2b. A lookup that moves to another stage gives its backlog the latest rows](bugs/bug-TG2b-a-moved-lookup-takes-its-backlog-for-a-backfill.md)
 - [TG3. Late rows took a flow's branches in another order, and blocked a sound job](bugs/bug-TG3-late-rows-in-the-order-of-the-joins.md)
 - [TG4. A number in a JSON input passed for a constant of an enum whose codes are letters](bugs/bug-TG4-number-for-an-enum-with-letters.md)
 - [TG5. JSON state with a getter's default and a set blocked its range](bugs/bug-TG5-default-beside-a-set.md)

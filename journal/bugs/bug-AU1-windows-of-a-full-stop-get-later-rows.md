@@ -12,4 +12,4 @@ No node watched the topics, so the time is a gap. Events in a gap go by their ti
 A timer has the cut that the timestamp of the record which fires it has chosen, with the same allowances for clocks as that record. That brings [TZ7](bug-TZ7-a-timer-in-a-gap-misses-a-change.md) back, which needs a clock that goes wrong in the gap, whereas this needed only a stop.
 
 ## Test
-`GapsInTheTicksTest.alsoAfterAFullStop`. The check of twins no longer excuses later rows in a gap for jobs with timers, unless their input grows ([AU1b](bug-AU1b-timers-of-a-grown-input-in-a-gap.md)).
+`GapsInTheTicksTest.alsoAfterAFullStop`. The check of twins no longer excuses later rows in a gap for jobs with timers. An input that has grown needed [AU1b](bug-AU1b-timers-of-a-grown-input-in-a-gap.md) too.

@@ -236,6 +236,24 @@ class GapsInTheTicksTest {
         assertNone(wrong.stream().skip(1).toList());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoIfItsLookupHasMovedAcrossAKeyBy(boolean wasBefore) {
+        assertNone(eventsAfterARestore(pricingAtAKeyBy(wasBefore), pricingAtAKeyBy(!wasBefore), 13));
+    }
+
+    private static Job pricingAtAKeyBy(boolean isBefore) {
+        UnaryOperator<Flow<String, String>> priced = events -> events.join(
+                StagedLookups.PRICES, _ -> StagedLookups.PRICE, (event, price) -> event + " " + price.orElse("0"));
+        UnaryOperator<Flow<String, String>> sent =
+                events -> events.keyBy(_ -> "all", TEXT, TEXT).reduce("last", (_, event) -> event);
+        Pipeline pipeline = new Pipeline();
+        (isBefore ? priced.andThen(sent) : sent.andThen(priced))
+                .apply(StagedLookups.events(pipeline))
+                .to(RESULTS, _ -> "key");
+        return pipeline.job();
+    }
+
     private static Job remindingBehindAKeyBy(UnaryOperator<Flow<String, String>> before) {
         return StagedLookups.pricing(pipeline -> before.apply(StagedLookups.timedEvents(pipeline))
                 .keyBy(_ -> "all", TEXT, TEXT)

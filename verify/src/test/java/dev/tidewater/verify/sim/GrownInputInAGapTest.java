@@ -42,7 +42,12 @@ class GrownInputInAGapTest {
     @ValueSource(strings = {"0", "1", "01"})
     void alsoIfTheRecordsOfSomePartitionsNeedLoans(String partitions) {
         startReminding(false);
-        job.cluster.kafka().countAsLarge(INPUT, entry -> partitions.contains("" + job.scenario.partitionOf(TEXT.decode(entry.key(), 0, entry.key().length), 2)));
+        job.cluster
+                .kafka()
+                .countAsLarge(
+                        INPUT,
+                        entry -> partitions.contains(
+                                "" + job.scenario.partitionOf(TEXT.decode(entry.key(), 0, entry.key().length), 2)));
 
         stopFor(() -> job.rounds(ROUNDS, this::useBoth));
 

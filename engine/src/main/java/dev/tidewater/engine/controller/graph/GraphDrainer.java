@@ -9,6 +9,7 @@ import dev.tidewater.engine.controller.membership.GraphLobby;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.savepoints.CommonTurn;
 import dev.tidewater.engine.controller.savepoints.Cut;
+import dev.tidewater.engine.controller.tables.MovedLookups;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.ClosingNeeds;
@@ -35,6 +36,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -299,22 +301,26 @@ public final class GraphDrainer {
     }
 
     private void complete(DrainPlan plan, LoggedGraph.Drain last, SortedMap<Integer, List<Checkpoint>> closed) {
+        List<Checkpoint> replaced = closed.entrySet().stream()
+                .filter(stage -> plan.isReplaced(stage.getKey()))
+                .flatMap(stage -> stage.getValue().stream())
+                .toList();
+        if (replaced.stream().anyMatch(part -> PreloadOffsets.contains(part.offset()))) {
+            callOff("a table that it replaces is still being loaded");
+            return;
+        }
+        MovedLookups lookups = new MovedLookups(
+                state.layout(), closed.values().stream().flatMap(List::stream).toList());
         LoggedGraph.Drain drain = new LoggedGraph.Drain(
                 last.offer(),
                 last.stop().asFinal(List.of()),
                 closed.values().stream().map(GraphDrainer::highestWatermark).toList(),
-                closed.entrySet().stream()
-                        .filter(stage -> plan.isReplaced(stage.getKey()))
-                        .flatMap(stage -> stage.getValue().stream())
+                Stream.concat(replaced.stream(), lookups.parts().stream().filter(part -> !replaced.contains(part)))
                         .map(part -> Checkpoint.empty(part.epoch(), part.range(), 0)
                                 .withSource(part.source())
                                 .withBroadcastPast(part.broadcastPast())
                                 .withAdded(part.added()))
                         .toList());
-        if (drain.closings().stream().anyMatch(part -> PreloadOffsets.contains(part.offset()))) {
-            callOff("a table that it replaces is still being loaded");
-            return;
-        }
         Runnable giveUp = () -> ifStillAt(drain, () -> callOff("the controller with the new code did not take over"));
         log(drain, () -> context.ports().loop().schedule(timeout().multipliedBy(2), giveUp));
     }

@@ -5,6 +5,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.starts.InputSurvey;
+import dev.tidewater.engine.controller.tables.MovedLookups;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.ProducerTags;
@@ -30,6 +31,8 @@ record NextGraph(Job job, JobSchema schema, int version, GraphDiff diff, InputSu
         JobTopology old = state.layout();
         List<JobTopology.Input> inputs = new ArrayList<>();
         List<Checkpoint> starts = new ArrayList<>();
+        MovedLookups lookups =
+                new MovedLookups(old, state.graph().drain().orElseThrow().closings());
         int nextId = old.ids().count();
         for (int stage = 0; stage < job.stages().size(); stage++) {
             JobTopology.Input input = fresh.layout().inputs().get(stage);
@@ -48,7 +51,7 @@ record NextGraph(Job job, JobSchema schema, int version, GraphDiff diff, InputSu
             LongUnaryOperator watermark = closing -> keepsTime ? Math.max(closing, first) : first;
             for (int index = 0; index < added.input().partitions(); index++) {
                 Epoch epoch = new Epoch(state.nextEpoch() + starts.size());
-                starts.add(added.startOf(index, epoch, Range.whole(nextId++), watermark));
+                starts.add(lookups.passTo(code, added.startOf(index, epoch, Range.whole(nextId++), watermark)));
             }
         }
         int droppedIds =

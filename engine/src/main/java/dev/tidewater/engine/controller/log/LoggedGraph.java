@@ -26,7 +26,8 @@ public record LoggedGraph(
     /**
      * @param offer the nonce of the offer that it is for
      * @param watermarks the highest of each stage, once all are stopped
-     * @param closings from then on too, where the ranges of the replaced stages have stopped, without their state
+     * @param closings from then on too, where the ranges of the replaced stages have stopped, without their state. So it has for each
+     *     broadcast table the range that has come least far in it
      */
     public record Drain(
             @Field(1) long offer,

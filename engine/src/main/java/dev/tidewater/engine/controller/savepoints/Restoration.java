@@ -9,6 +9,7 @@ import dev.tidewater.engine.controller.log.SchemaHistory;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.controller.tables.InputProbe;
+import dev.tidewater.engine.controller.tables.MovedLookups;
 import dev.tidewater.engine.controller.tables.TurnStages;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.KeyGroups;
@@ -187,6 +188,7 @@ public final class Restoration {
     private static void decide(
             LeaderContext context, Origin origin, Savepoint savepoint, JobTopology found, List<Checkpoint> parts) {
         JobTopology layout = TurnStages.noteIn(found, parts);
+        MovedLookups lookups = new MovedLookups(layout, parts);
         List<Checkpoint> starts = new ArrayList<>();
         for (Checkpoint part : cutBetweenGrains(
                 parts,
@@ -195,7 +197,10 @@ public final class Restoration {
             Checkpoint placed = layout.preloadOf(part.range().partition())
                     .map(preload -> part.withOffsets(_ -> preload.startOffset()))
                     .orElse(part);
-            starts.add(Checkpoint.inherit(new Epoch(starts.size() + 1L), part.range(), List.of(placed)));
+            Stage<?, ?> stage =
+                    context.job().stages().get(layout.stageOf(part.range().partition()));
+            starts.add(Checkpoint.inherit(
+                    new Epoch(starts.size() + 1L), part.range(), List.of(lookups.passTo(stage, placed))));
         }
         LOG.info("Creating {} from savepoint {}", layout.instance(), savepoint.id());
         context.decisions()

@@ -199,6 +199,29 @@ public record BroadcastPast(
                 turns.or(other::turns));
     }
 
+    public Optional<Table> tableOf(String topic) {
+        return tables.stream().filter(table -> table.topic.equals(topic)).findFirst();
+    }
+
+    /** For a range that goes on with one table of another stage. None of its keys has seen that yet. */
+    public BroadcastPast withTableOf(BroadcastPast other, String topic) {
+        Table table = other.tableOf(topic).orElseThrow();
+        boolean isNew = sinceMillis == 0;
+        return new BroadcastPast(
+                isNew ? other.sinceMillis : sinceMillis,
+                isNew ? other.reachedMillis : reachedMillis,
+                leads,
+                backfillMillis,
+                sentAfterMillis,
+                earlyMillis,
+                Stream.concat(tables.stream(), Stream.of(table.since(Math.max(table.sinceMillis, other.sinceMillis))))
+                        .toList(),
+                skewMillis,
+                leastEarlyMillis,
+                isNew ? Optional.of(TurnFloors.NONE) : seen,
+                turns);
+    }
+
     public boolean mayHoldRecords() {
         return turns.filter(Turns::mayHoldRecords).isPresent();
     }

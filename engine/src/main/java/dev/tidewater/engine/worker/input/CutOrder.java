@@ -28,9 +28,7 @@ final class CutOrder {
      */
     record Run(SourceQueue source, int until, long lastOffset, int leaderEpoch, RecordWindow window) {
         private boolean isCleared() {
-            return source.source.generation() == 0
-                    || lastOffset < source.queue.clearedUntil
-                    || isPromised();
+            return source.source.generation() == 0 || lastOffset < source.queue.clearedUntil || isPromised();
         }
 
         private boolean isPromised() {
@@ -127,7 +125,8 @@ final class CutOrder {
     }
 
     private @Nullable Run headOf(SourceQueue source, InputQueue.Glimpse large) {
-        RecordWindow window = arrivals.windowOfUnread(source.queue, large.offset(), large.leaderEpoch(), large.stampMillis());
+        RecordWindow window =
+                arrivals.windowOfUnread(source.queue, large.offset(), large.leaderEpoch(), large.stampMillis());
         return window == null ? null : new Run(source, 0, large.offset(), large.leaderEpoch(), window);
     }
 

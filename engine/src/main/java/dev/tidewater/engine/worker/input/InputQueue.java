@@ -955,7 +955,8 @@ public final class InputQueue implements RangeInput {
 
     /** Whether a later source of its range may have records of the same key. */
     boolean isOfAMovedKey(Records records, int index) {
-        return filter == null || filter.mayPassOn(records.data(), records.keyStarts()[index], records.keyLengths()[index]);
+        return filter == null
+                || filter.mayPassOn(records.data(), records.keyStarts()[index], records.keyLengths()[index]);
     }
 
     boolean isOwn(InputBatch batch, int index) {

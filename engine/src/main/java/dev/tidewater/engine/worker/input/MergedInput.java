@@ -428,7 +428,10 @@ public final class MergedInput implements RangeInput {
 
     @Override
     public Optional<Problem> problem() {
-        return Stream.of(queues().map(InputQueue::problem), gates.stream().map(GenerationGate::problem), sources.stream().map(source -> source.movedKeys.problem()))
+        return Stream.of(
+                        queues().map(InputQueue::problem),
+                        gates.stream().map(GenerationGate::problem),
+                        sources.stream().map(source -> source.movedKeys.problem()))
                 .flatMap(problems -> problems)
                 .flatMap(Optional::stream)
                 .findFirst();

@@ -1,11 +1,11 @@
 package dev.tidewater.engine.worker.input;
 
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
-import dev.tidewater.engine.keyspace.PreloadOffsets;
 import java.util.Optional;
 
 /**

@@ -108,9 +108,7 @@ final class RowRules {
         }
 
         return gaps.around(cause)
-                .map(gap -> isSound
-                        ? cause.arrivalMillis() + SOUND_GAP_MILLIS
-                        : gap.untilMillis() + WINDOW_MILLIS)
+                .map(gap -> isSound ? cause.arrivalMillis() + SOUND_GAP_MILLIS : gap.untilMillis() + WINDOW_MILLIS)
                 .orElse(cause.arrivalMillis() + WINDOW_MILLIS);
     }
 

@@ -1,0 +1,70 @@
+package dev.tidewater.verify.sim;
+
+import static dev.tidewater.verify.sim.StagedChange.BILLS;
+import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
+import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.BroadcastTable;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.flow.Flow;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.engine.controller.starts.InputStarts;
+import dev.tidewater.verify.sim.cluster.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A change of the graph puts a broadcast lookup into a new stage. The job has always read that table, so its backlog is no backfill. */
+class MovedLookupTest {
+    private static final String TRIPS = "trips";
+    private static final BroadcastTable<String, String> RATES =
+            new BroadcastTable<>("rates", Codecs.STRING, Codecs.STRING);
+
+    private final List<String> fares = new ArrayList<>();
+    private StagedChange job;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theBacklogOfTheChangeHasTheRowsOfItsOwnTime(boolean wasBehindAKeyBy) {
+        Job first = pricing(wasBehindAKeyBy ? 1 : 0);
+        job = new StagedChange(first, first);
+        job.cluster.pinFeatureLevel(4);
+        job.start(2);
+        job.world.timeline().runFor(10 * SECONDS);
+        sendTrips(3);
+        job.offer(pricing(2), List.of(), InputStarts.NONE, List.of("new1", "new2"));
+        job.await("the change", job::hasChanged);
+
+        job.cluster.workers().forEach(Machine::kill);
+        sendTrips(10);
+        job.cluster.workers().forEach(job.cluster::boot);
+        job.await("the fares", () -> job.bills.size() >= fares.size());
+
+        assertThat(job.bills).containsExactlyInAnyOrderElementsOf(fares);
+    }
+
+    private void sendTrips(int count) {
+        for (int i = 0; i < count; i++) {
+            String rate = "" + fares.size();
+            job.send(RATES.topic(), "rate", rate);
+            job.world.timeline().runFor(100 * MILLIS);
+            job.send(TRIPS, "key" + rate, "trip" + rate);
+            fares.add("trip" + rate + " " + rate);
+            job.world.timeline().runFor(900 * MILLIS);
+        }
+    }
+
+    private static Job pricing(int keyBys) {
+        Pipeline pipeline = new Pipeline();
+        Flow<String, String> trips = pipeline.from(Job.reading(TRIPS, Codecs.STRING, Codecs.STRING));
+        for (int i = 0; i < keyBys; i++) {
+            trips = trips.keyBy(trip -> trip, Codecs.STRING, Codecs.STRING).reduce("last" + i, (_, trip) -> trip);
+        }
+        trips.join(RATES, _ -> "rate", (trip, rate) -> trip + " " + rate.orElse("none"))
+                .to(BILLS);
+        return pipeline.job();
+    }
+}
