@@ -846,6 +846,7 @@
 - [TE5. A long call that met eleven pauses still committed the job's fallback](bugs/bug-TE5-eleventh-pause.md)
 - [TE5b. In a gap, a slightly slow sender misses the changes of a slightly fast writer](bugs/bug-TE5b-two-small-errors-add-up.md)
 - [TE6. One early timer kept a value from expiring for a whole backfill](bugs/bug-TE6-early-timer-keeps-a-value-alive.md)
+- [TE6b. A worker whose clock is a little fast makes lookups in a gap miss changes](bugs/bug-TE6b-a-fast-worker-hides-a-slow-sender.md)
 - [TF1. JSON state whose getter gives a default for null blocked its range](bugs/bug-TF1-getter-with-a-default.md)
 - [TF2. A number in a JSON input passed for a constant of an enum whose codes are text](bugs/bug-TF2-number-for-an-enum-with-codes.md)
 - [TF3. JSON state lost its order where a field was declared by an interface](bugs/bug-TF3-order-lost-behind-an-interface.md)

@@ -11,5 +11,7 @@ It was found in an outside test of 00a6ff5ef, on real processes. One sender had 
 ## Fix
 The bound counts only for the sender's part. What makes up for the writer's clock gives nobody a later row.
 
+The outside script then still missed behind a `keyBy`. The input's stage had allowed for the sender alone, and the lookup's stage adds nothing to an allowance. So a stage with no table of its own now compares its events with the tables that it sends to.
+
 ## Test
-`StampsInAGapTest.twoSmallErrorsThatAddUpHideNoChange`.
+`StampsInAGapTest.smallErrorsThatAddUpHideNoChange`.

@@ -72,7 +72,7 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - By reading, an Avro enum's default could merge keys. `Until.isPassedAt` goes by the new code's lateness. A grown table's preload may pass the guard against compaction. A job with an end may read broadcast changes from after its creation.
 - One autoscaler had not shrunk its job 45 s after its leader was killed.
 - `wanted_machines` leaves out a released worker that waits for an audit of the store, so a scaler may stop it first.
-- The twins excuse later broadcast rows in a gap whenever a node's clock may jump (`WRONG_CLOCKS` in `RowRules`), and no open bug needs that. Without the excuse, 8 of 16 such seeds passed, and the others did not finish in the time given.
+- By reading, a slow sender's allowance in a gap goes by the table whose writer's clock is slowest. With several tables on its way, it may miss changes of one whose writer is a little fast ([TE5b](bug-TE5b-two-small-errors-add-up.md)).
 - A topic that grew while it was empty, during a rescale, once stayed blocked for `follow-input` in `FirstStateTest`. It was not traced.
 - A table's `to(output)` and `changes()` pass changes on in the order of reading, which may not be that of its row. `status` and `skip-record` name a re-keyed stage's blocked record by its place in the topic between the stages.
 - By reading, a dry call that meets a dropped broadcast row lets its record's time count, and an import that re-keys gives all keys the highest floor. Lookups in a gap ask an operator once the table has changed in over a million distinct milliseconds.

@@ -172,6 +172,12 @@ public final class JobClock implements TimeOfDay {
         return Math.max(own, secondOpinion(own));
     }
 
+    /** What {@link #lowestMillis} leaves out of this machine's clock although the job goes by that. */
+    public long toleratedLeadMillis() {
+        long millis = leadMillis.getAsLong();
+        return millis < BrokerClock.TOLERANCE_MILLIS ? millis : 0;
+    }
+
     /** The brokers' time, unless that may be only this machine's once more. */
     private long secondOpinion(long own) {
         long journals = brokersMillis.getAsLong();

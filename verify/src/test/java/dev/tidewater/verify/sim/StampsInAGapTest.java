@@ -83,15 +83,35 @@ class StampsInAGapTest {
                 .toList());
     }
 
-    /** The table's writer is 300 ms fast, and one of two senders 300 ms slow. It sends just after each change. */
-    @Test
-    void twoSmallErrorsThatAddUpHideNoChange() {
-        StagedLookups job = new StagedLookups(StagedLookups.pricingEvents());
+    /** The table's writer has always been fast, or the worker, or one of two senders slow. That one sends just after each change. */
+    @ParameterizedTest
+    @CsvSource({
+        "300, 300, 0, false",
+        "300, 300, 0, true",
+        "300, 0, 0, true",
+        "0, 300, 300, false",
+        "0, 300, 700, true",
+        "300, 0, 700, false",
+        "900, 0, 700, true",
+        "1500, 0, 700, false",
+        "1500, 300, 0, true"
+    })
+    void smallErrorsThatAddUpHideNoChange(
+            long writerAheadMillis, long senderBehindMillis, long workerAheadMillis, boolean isBehindAKeyBy) {
+        StagedLookups job = new StagedLookups(StagedLookups.pricing(pipeline -> isBehindAKeyBy
+                ? StagedLookups.events(pipeline)
+                        .keyBy(event -> event, TEXT, TEXT)
+                        .reduce("latest", (_, event) -> event)
+                : StagedLookups.events(pipeline)));
+        job.cluster.tap((machine, ports) -> {
+            machine.loop().setWallSkewMillis(machine.workerId() == null ? 0 : workerAheadMillis);
+            return ports;
+        });
         job.start();
         Runnable round = () -> {
-            job.write(job.only(ROWS), PRICE, "" + job.nowMillis(), job.nowMillis() + 300);
+            job.write(job.only(ROWS), PRICE, "" + job.nowMillis(), job.nowMillis() + writerAheadMillis);
             job.passMillis(20);
-            job.useByASlowClock("slow", 300);
+            job.useByASlowClock("slow", senderBehindMillis);
             job.passMillis(480);
             job.use("sound");
             job.passMillis(500);

@@ -93,7 +93,8 @@ public final class RangeLookups {
                 !joins.receiversOfTurns(stageNumber).isEmpty(),
                 start.broadcastPast().filter(BroadcastPast::hasBegun),
                 createdMillis);
-        this.stamps = new StampRule(stage, stageNumber, tables, joins, shared.clock, progress, lastPast);
+        this.stamps = new StampRule(
+                stage, stageNumber, tables, copies.onTheWayOf(stage), joins, shared.clock, progress, lastPast);
         this.ids = layout.ids();
         this.history = layout.historyOf(start.epoch(), start.range());
         Function<Optional<TurnFloors>, TrackFloors> floors = stored -> new TrackFloors(

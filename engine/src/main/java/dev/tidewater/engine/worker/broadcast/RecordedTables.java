@@ -9,7 +9,6 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
@@ -190,20 +189,7 @@ final class RecordedTables {
 
     /** The most by which the timestamps of any of the tables run ahead. */
     long aheadMillis() {
-        long most = 0;
-        for (TableCopy<?, ?> copy : copies) {
-            most = Math.max(most, copy.aheadMillis());
-        }
-        return most;
-    }
-
-    /** The longest {@link LeastDelay} among the tables whose changes this worker has seen arrive. */
-    OptionalLong delayMillis() {
-        long longest = Long.MIN_VALUE;
-        for (TableCopy<?, ?> copy : copies) {
-            longest = Math.max(longest, copy.leastDelayMillis().orElse(Long.MIN_VALUE));
-        }
-        return longest == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(longest);
+        return TableCopy.aheadMillisOf(copies);
     }
 
     /** Every change so far had been made by this time. */

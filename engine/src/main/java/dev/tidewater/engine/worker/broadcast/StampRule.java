@@ -16,6 +16,7 @@ import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.Joins;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ final class StampRule {
     private final JobClock clock;
     private final @Nullable InputProgress progress;
     private final RecordedTables tables;
+
+    /** Its events' timestamps are compared with those of these tables. A later stage adds nothing to an allowance that this one has made. */
+    private final List<TableCopy<?, ?>> compared;
 
     /** The times of the tables that keys have seen, in calls with times of their own and in those without. */
     private final KeyFloors<Long> seen;
@@ -49,6 +53,7 @@ final class StampRule {
             Stage<?, ?> stage,
             int stageNumber,
             RecordedTables tables,
+            List<TableCopy<?, ?>> onTheWay,
             Joins joins,
             JobClock clock,
             @Nullable InputProgress progress,
@@ -59,6 +64,7 @@ final class StampRule {
         this.clock = clock;
         this.progress = progress;
         this.tables = tables;
+        this.compared = tables.copies().isEmpty() ? onTheWay : tables.copies();
         this.seen = new KeyFloors<>(past.reachedMillis(), Long::max);
         this.seenInBackfill = new KeyFloors<>(past.backfillMillis(), Long::max);
         past.leads().forEach(lead -> seen.raise(lead.slice(), lead.reachedMillis()));
@@ -160,7 +166,7 @@ final class StampRule {
         long sentMillis = Math.min(source.readMillis(), source.stampMillis() + skew.millis());
         if (sentMillis <= Math.max(source.stampMillis(), source.sentAfterMillis())
                 || source.isStampedEarly()
-                || tables.aheadMillis() > 0
+                || TableCopy.aheadMillisOf(compared) > 0
                 || joins.orderOf(stageNumber).orElse(null) == JoinOrder.STAMPS) {
             return source;
         }
@@ -274,7 +280,7 @@ final class StampRule {
             return;
         }
         if (source.isPrompt()) {
-            skew.onPromptEvent(source, tables.delayMillis());
+            skew.onPromptEvent(source, tablesDelayMillis());
         }
         // A join needs the times as they were. On any other way, the sending stage has allowed for early timestamps.
         if (source.stamper() == Stamper.SENDER && (!stage.isInternal() || joins.involves(stageNumber))) {
@@ -291,6 +297,15 @@ final class StampRule {
                 measuredEarly.observe(0, delayMillis, clock.nowMillis());
             }
         }
+    }
+
+    /** The longest {@link LeastDelay} among the tables whose changes this worker has seen arrive. */
+    private OptionalLong tablesDelayMillis() {
+        long longest = Long.MIN_VALUE;
+        for (TableCopy<?, ?> copy : compared) {
+            longest = Math.max(longest, copy.leastDelayMillis().orElse(Long.MIN_VALUE));
+        }
+        return longest == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(longest);
     }
 
     private boolean isRecent(SourceTime source) {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.time.SourceTime;
 import java.util.OptionalLong;
 
@@ -13,6 +14,9 @@ final class SteadySkew {
 
     /** A {@link ClockError} tells of more. */
     private static final long MAX_MILLIS = SourceTime.SENDING_MILLIS + SourceTime.PROMPT_MILLIS;
+
+    /** The same for a table's writer, on a worker whose own clock is as fast as it may be. */
+    private static final long MAX_WRITER_MILLIS = SourceTime.SENDING_MILLIS + BrokerClock.TOLERANCE_MILLIS;
 
     private final LeastDelay events = new LeastDelay();
     private long millis;
@@ -47,7 +51,7 @@ final class SteadySkew {
     private void noteSlowest(SourceTime event, long tablesDelayMillis) {
         boolean isBehind = event.sentAfterMillis() - event.stampMillis() - tablesDelayMillis >= MIN_MILLIS;
         // What makes up for a writer's fast clock gives no sound sender later rows.
-        long mostMillis = Math.min(MAX_MILLIS, SourceTime.SENDING_MILLIS + Math.max(0, -tablesDelayMillis));
+        long mostMillis = SourceTime.SENDING_MILLIS + Math.clamp(-tablesDelayMillis, 0, MAX_WRITER_MILLIS);
         long shown = isBehind ? Math.min(event.readMillis() - event.stampMillis() - tablesDelayMillis, mostMillis) : 0;
         if (event.readMillis() - slowestAtMillis > ClockError.MEMORY_MILLIS) {
             slowestMillis = 0;

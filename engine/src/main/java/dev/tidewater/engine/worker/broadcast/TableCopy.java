@@ -13,6 +13,7 @@ import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.time.JobClock;
+import dev.tidewater.engine.time.SourceTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -255,6 +256,15 @@ final class TableCopy<K, V> {
         return ahead.millis();
     }
 
+    /** The most by which the timestamps of any of some tables run ahead. */
+    static long aheadMillisOf(List<TableCopy<?, ?>> copies) {
+        long most = 0;
+        for (TableCopy<?, ?> copy : copies) {
+            most = Math.max(most, copy.aheadMillis());
+        }
+        return most;
+    }
+
     OptionalLong leastDelayMillis() {
         return delay.millis();
     }
@@ -411,15 +421,21 @@ final class TableCopy<K, V> {
             } else {
                 history.add(change, clock.highestMillis());
                 if (isFollowing && LookupTime.isBrief(confirmedMillis, clock.highestMillis())) {
-                    long stamp = row.timestampMillis;
-                    ahead.observe(stamp - clock.highestMillis(), stamp - confirmedMillis, clock.nowMillis());
-                    delay.observe(stamp, clock.highestMillis());
+                    noteStamp(row.timestampMillis);
                 }
             }
             apply(row, isRepeat);
             if (revived.include(row) && isCurrent()) {
                 apply(row.lostTombstone(), isRepeat);
             }
+        }
+
+        /** What it measures is compared with the delays of events, which leave out this machine's lead. But that lead alone proves no error. */
+        private void noteStamp(long stampMillis) {
+            long readMillis = clock.highestMillis() - clock.toleratedLeadMillis();
+            boolean isAhead = SourceTime.isEarly(clock.highestMillis(), stampMillis);
+            ahead.observe(isAhead ? stampMillis - readMillis : 0, stampMillis - confirmedMillis, clock.nowMillis());
+            delay.observe(stampMillis, readMillis);
         }
 
         private void apply(Row<K, V> row, boolean isRepeat) {

@@ -212,11 +212,7 @@ final class WindowCuts {
     }
 
     long aheadMillis() {
-        long most = 0;
-        for (TableCopy<?, ?> copy : all) {
-            most = Math.max(most, copy.aheadMillis());
-        }
-        return most;
+        return TableCopy.aheadMillisOf(all);
     }
 
     /** If the worker had the cut's last change long before the record came, the senders' progress may have passed that time already. */
