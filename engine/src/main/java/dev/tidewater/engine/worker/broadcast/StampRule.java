@@ -280,7 +280,7 @@ final class StampRule {
             return;
         }
         if (source.isPrompt()) {
-            skew.onPromptEvent(source, tablesDelayMillis());
+            skew.onPromptEvent(source, tablesDelayMillis(), clock.toleratedLeadMillis());
         }
         // A join needs the times as they were. On any other way, the sending stage has allowed for early timestamps.
         if (source.stamper() == Stamper.SENDER && (!stage.isInternal() || joins.involves(stageNumber))) {

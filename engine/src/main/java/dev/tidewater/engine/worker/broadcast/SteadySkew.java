@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.broadcast;
 
-import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.time.SourceTime;
 import java.util.OptionalLong;
 
@@ -14,9 +13,6 @@ final class SteadySkew {
 
     /** A {@link ClockError} tells of more. */
     private static final long MAX_MILLIS = SourceTime.SENDING_MILLIS + SourceTime.PROMPT_MILLIS;
-
-    /** The same for a table's writer, on a worker whose own clock is as fast as it may be. */
-    private static final long MAX_WRITER_MILLIS = SourceTime.SENDING_MILLIS + BrokerClock.TOLERANCE_MILLIS;
 
     private final LeastDelay events = new LeastDelay();
     private long millis;
@@ -36,22 +32,28 @@ final class SteadySkew {
         return Math.max(millis, slowestMillis);
     }
 
-    /** One event can lower the skew of all, but only many can raise it. */
-    void onPromptEvent(SourceTime event, OptionalLong tablesDelayMillis) {
+    /**
+     * One event can lower the skew of all, but only many can raise it.
+     *
+     * @param leadMillis see {@link dev.tidewater.engine.time.JobClock#toleratedLeadMillis}. It hides that much of a writer's error
+     */
+    void onPromptEvent(SourceTime event, OptionalLong tablesDelayMillis, long leadMillis) {
         events.observe(event.stampMillis(), event.readMillis());
         if (tablesDelayMillis.isPresent()) {
             long skew = events.millis().orElseThrow() - tablesDelayMillis.getAsLong();
             long shown = skew < MIN_MILLIS || skew > MAX_MILLIS ? 0 : skew;
             millis = events.isSteady() ? shown : Math.min(millis, shown);
         }
-        noteSlowest(event, tablesDelayMillis.orElse(0));
+        noteSlowest(event, tablesDelayMillis.orElse(0), leadMillis);
     }
 
     /** Only a stamp from before Kafka last lacked its event is surely behind. A late read alone may be this worker's own doing. */
-    private void noteSlowest(SourceTime event, long tablesDelayMillis) {
+    private void noteSlowest(SourceTime event, long tablesDelayMillis, long leadMillis) {
         boolean isBehind = event.sentAfterMillis() - event.stampMillis() - tablesDelayMillis >= MIN_MILLIS;
-        // What makes up for a writer's fast clock gives no sound sender later rows.
-        long mostMillis = SourceTime.SENDING_MILLIS + Math.clamp(-tablesDelayMillis, 0, MAX_WRITER_MILLIS);
+        // What makes up for a writer's fast clock gives no sound sender later rows. A larger error is a ClockError's,
+        // which also forgets it.
+        long writersMillis = -tablesDelayMillis <= SourceTime.SENDING_MILLIS + leadMillis ? -tablesDelayMillis : 0;
+        long mostMillis = SourceTime.SENDING_MILLIS + Math.max(0, writersMillis);
         long shown = isBehind ? Math.min(event.readMillis() - event.stampMillis() - tablesDelayMillis, mostMillis) : 0;
         if (event.readMillis() - slowestAtMillis > ClockError.MEMORY_MILLIS) {
             slowestMillis = 0;
