@@ -26,10 +26,7 @@ final class ShortRuns {
     }
 
     private final LongSupplier nanos;
-    private final BooleanSupplier untimed = () -> {
-        timeTheNext();
-        return false;
-    };
+    private final BooleanSupplier untimed = this::denyUntimed;
     private int toBeTimed;
 
     ShortRuns(LongSupplier nanos) {
@@ -43,6 +40,11 @@ final class ShortRuns {
         }
         toBeTimed--;
         return new Timed();
+    }
+
+    private boolean denyUntimed() {
+        timeTheNext();
+        return false;
     }
 
     private void timeTheNext() {

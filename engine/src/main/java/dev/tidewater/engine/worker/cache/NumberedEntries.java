@@ -110,7 +110,7 @@ final class NumberedEntries<V> {
             if (size <= 0) {
                 break;
             }
-            long fresh = suffix < Long.BYTES ? (1L << suffix * Byte.SIZE) - 1 : -1;
+            long fresh = suffix < Long.BYTES ? (1L << (suffix * Byte.SIZE)) - 1 : -1;
             word = (word & ~fresh) | ((long) WORDS.get(cells, sizeAt - Long.BYTES) & fresh);
             V value = codec.decode(cells, sizeAt + 1, size - 1);
             entries.add(new Numbered<>(word ^ Long.MIN_VALUE, value));
