@@ -40,6 +40,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.JobFailure;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.protocol.Feature;
@@ -98,6 +99,9 @@ public final class JobCall<K, V>
         public Loaded await(PageQuery query) {
             if (peeks) {
                 parking.giveUp(new Outcome.Missed(query));
+            } else if (restarts.mayFollow(access.bytesRead()) && parking.isCheaperToRepeat()) {
+                restarts.await(earlierWrites != null);
+                parking.giveUp(new Outcome.Missed(query));
             }
             parking.await(new Outcome.Missed(query));
             Loaded pages = loaded;
@@ -125,6 +129,7 @@ public final class JobCall<K, V>
 
     private final Stage<K, V> stage;
     private final JobTopology layout;
+    private final Supplier<JobTopology> latestLayout;
     private final StageIds partitionIds;
     private final boolean hasEventTime;
 
@@ -148,6 +153,7 @@ public final class JobCall<K, V>
     private final ServiceReplies replies = new ServiceReplies();
     private final MetricChanges metrics = new MetricChanges();
 
+    private final CallRestarts restarts = new CallRestarts();
     private Loaded loaded = Loaded.NONE;
     private boolean pinning;
     private boolean peeks;
@@ -219,6 +225,7 @@ public final class JobCall<K, V>
                         && offset < versionLoads.historyEndOf(partition)
                         && features.has(Feature.ERASED_HISTORY));
         this.layout = layout;
+        this.latestLayout = joins::layout;
         this.clock = clock;
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
         this.code = new TableRetries(lookups, this::attempt, () -> hasServiceFailed, parking::isAbandoned)::run;
@@ -332,11 +339,17 @@ public final class JobCall<K, V>
         return parking.resume();
     }
 
+    /** Whether a call that has missed can use pages that the cache does not keep. */
+    public boolean takesLoadedPages() {
+        return isParked() || restarts.takesPages();
+    }
+
     public void onLoaded(PageQuery query, Loaded pages) {
-        loaded = isParked() ? pages : Loaded.NONE;
-        if (!isParked() && !peeks) {
+        loaded = takesLoadedPages() ? pages : Loaded.NONE;
+        if (!isParked() && !peeks && !restarts.isAwaited()) {
             pins.removeLimit();
         }
+        restarts.endWait();
         pins.add(Objects.requireNonNull(key), query);
     }
 
@@ -372,7 +385,7 @@ public final class JobCall<K, V>
 
     /** About how much memory it takes while it waits or is done. */
     public long heldBytes() {
-        long read = isParked() ? access.bytesRead() + loaded.bytes() : 0;
+        long read = (isParked() ? access.bytesRead() : 0) + loaded.bytes();
         return read + pins.bytes() + access.writes().bytes() + emissions.bytes() + replies.bytes();
     }
 
@@ -385,6 +398,7 @@ public final class JobCall<K, V>
     public void abandon() {
         parking.abandon();
         replies.clear();
+        restarts.endWait();
         loaded = Loaded.NONE;
     }
 
@@ -392,6 +406,7 @@ public final class JobCall<K, V>
     public void clear() {
         abandon();
         pins.release();
+        restarts.clear();
         pinning = false;
         peeks = false;
         earlierWrites = null;
@@ -552,7 +567,14 @@ public final class JobCall<K, V>
 
     @Override
     public SentRecord sentRecord(int call) {
-        return WholeRecords.asSent(layout.locate(partition), Objects.requireNonNull(records), index, call);
+        Partition source = layout.locate(partition);
+        long lastReset = latestLayout
+                .get()
+                .inputs()
+                .get(layout.stageOf(partition))
+                .state()
+                .lastResetOf(source.index());
+        return WholeRecords.asSent(source, Objects.requireNonNull(records), index, call, lastReset);
     }
 
     /** The exact limit is checked at the end. This only stops a call before it fills the heap. */
@@ -691,6 +713,10 @@ public final class JobCall<K, V>
         access.begin(ofKey, pinning ? pins : null, keyIsHot);
         if (earlierWrites != null) {
             access.beginOver(earlierWrites);
+        }
+        if (loaded != Loaded.NONE) {
+            access.beginWith(loaded);
+            loaded = Loaded.NONE;
         }
         if (timers.isUnwinding() && timer == null) {
             var _ = watermarkOfSource().millis();
