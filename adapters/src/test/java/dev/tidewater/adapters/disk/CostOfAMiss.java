@@ -63,6 +63,12 @@ final class CostOfAMiss implements PageSource {
     private static final int WEEK = 672;
     private static final int KEPT = 3_360;
     private static final long NOW = 1_998_624;
+
+    /** In each of them one meter in a hundred has a late reading. */
+    private static final int NEW_RUNS = Integer.getInteger("runs", 6);
+
+    private static final int SLOTS_PER_FAST_READING = 3;
+    private static final int BURST = 28;
     private static final int BATCH = Integer.getInteger("batch", 32);
 
     private final Path directory;
@@ -73,7 +79,9 @@ final class CostOfAMiss implements PageSource {
     private final StateAccess access = new StateAccess(new StateAccess.Shared(), this::await);
     private CacheBudget memory = new CacheBudget(1);
     private StateBackend cache = memory.newBackend(this);
+    private long commit = 1;
     private long loads;
+    private long events;
     private long seals;
 
     private CostOfAMiss(Path directory) throws IOException {
@@ -82,9 +90,9 @@ final class CostOfAMiss implements PageSource {
         Arrays.setAll(keys, meter -> Codecs.STRING.encode("m" + (10_000_000 + meter)));
         for (int part = 0; part < 8; part++) {
             int width = Slice.ALL.width() / 8;
-            write("old" + part, new Slice(part * width, (part + 1) * width), NOW - KEPT, NOW - 3);
+            write("old" + part, new Slice(part * width, (part + 1) * width), NOW - KEPT, NOW - NEW_RUNS);
         }
-        for (long slot = NOW - 3; slot < NOW; slot++) {
+        for (long slot = NOW - NEW_RUNS; slot < NOW; slot++) {
             write("new" + slot, Slice.ALL, slot, slot + 1);
         }
     }
@@ -103,11 +111,13 @@ final class CostOfAMiss implements PageSource {
         cache.close();
         memory = new CacheBudget(METERS * 3_300L);
         cache = memory.newBackend(this);
-        time("first event", METERS, next -> read(next, NOW, true));
-        time("next quarter", 4 * METERS, next -> read(next, NOW + 1 + next / METERS, true));
-        time("usual", 4 * METERS, next -> read(next, NOW + 4, false));
+        time("first event", METERS, next -> read(next, NOW, 1));
+        time("next quarter", 4 * METERS, next -> read(next, NOW + 1 + next / METERS, 1));
+        time("usual", 4 * METERS, next -> read(next, NOW + 4, 0));
+        time("fast clock", 20 * METERS, this::readOnAFastClock);
         time("bill", METERS / 2, this::bill);
-        time("late reading", 2 * METERS, next -> read(next, NOW - random.nextInt(800, 2_500), false));
+        time("late reading", 2 * METERS, next -> read(next, NOW - random.nextInt(800, 2_500), 0));
+        time("burst", METERS, next -> read(next / BURST, NOW - 2_500 + next % BURST * 60L, 0));
         System.out.println();
     }
 
@@ -147,19 +157,26 @@ final class CostOfAMiss implements PageSource {
         }
     }
 
-    private void read(int next, long slot, boolean isFirstOfItsQuarter) {
+    private void readOnAFastClock(int next) {
+        read(next, NOW + 4 + (1L + next / METERS) * SLOTS_PER_FAST_READING, SLOTS_PER_FAST_READING);
+        if (next % (3 * METERS) == 0) {
+            cache.onFlushed(commit++);
+        }
+    }
+
+    private void read(int next, long slot, int newSlots) {
         KeyHandle key = begin(next);
         byte[] counters = Objects.requireNonNull(access.state(METER).get());
         MapState<Long, Slot> slots = access.state(SLOTS);
-        if (isFirstOfItsQuarter) {
-            slots.entries(slot - DAY, slot - DAY + 1);
-            slots.entries(slot - KEPT, slot - KEPT + 1).forEach(entry -> slots.remove(entry.getKey()));
+        if (newSlots > 0) {
+            slots.entries(slot - DAY + 1 - newSlots, slot - DAY + 1);
+            slots.entries(slot - KEPT + 1 - newSlots, slot - KEPT + 1).forEach(entry -> slots.remove(entry.getKey()));
         }
         slots.get(slot);
         slots.put(slot, new Slot(next, slot));
         Objects.requireNonNull(slots.get(slot - WEEK));
         access.state(METER).set(counters);
-        end(key, next);
+        end(key);
     }
 
     private void bill(int next) {
@@ -167,7 +184,7 @@ final class CostOfAMiss implements PageSource {
         for (Map.Entry<Long, Slot> entry : access.state(SLOTS).entries()) {
             seals ^= entry.getValue().seal();
         }
-        end(key, next);
+        end(key);
     }
 
     private KeyHandle begin(int next) {
@@ -176,9 +193,9 @@ final class CostOfAMiss implements PageSource {
         return key;
     }
 
-    private void end(KeyHandle key, int next) {
-        cache.apply(key, access.writes(), 1);
-        if (next % 32 == 0) {
+    private void end(KeyHandle key) {
+        cache.apply(key, access.writes(), commit);
+        if (++events % 32 == 0) {
             memory.sweep();
         }
     }
@@ -214,20 +231,22 @@ final class CostOfAMiss implements PageSource {
             if (slice.contains(Keys.hash(key))) {
                 cells.clear();
                 cells.add(meter, meter.length, new byte[80], 0, 80);
+                if (until == from + 1 && random.nextInt(100) == 0) {
+                    addSlot(from - random.nextInt(1, DAY), cells);
+                }
                 for (long slot = from; slot < until; slot++) {
-                    byte[] cell = nameOf(slot);
-                    cells.add(
-                            cell,
-                            cell.length,
-                            SLOT.encode(new Slot(random.nextInt(100, 500), random.nextLong())),
-                            0,
-                            16);
+                    addSlot(slot, cells);
                 }
                 Groups.write(groups, Keys.hash(key), key, cells);
             }
         }
         files.foldState(name + ".values", name + ".entries", slice, List.of(groups.toArray()))
                 .forEach(run -> layers.addFirst(SstView.of(run)));
+    }
+
+    private void addSlot(long slot, CellWriter cells) {
+        byte[] name = nameOf(slot);
+        cells.add(name, name.length, SLOT.encode(new Slot(random.nextInt(100, 500), random.nextLong())), 0, 16);
     }
 
     private static byte[] nameOf(long slot) {
