@@ -166,9 +166,12 @@ final class Evictor {
         key.flatten();
     }
 
+    /** For a key that has few pages. */
     private void evictPassedPages(CachedKey key) {
-        for (CachedPage page = key.first(); page != null; page = after(key, page)) {
-            if (page.passed) {
+        SortedPages pages = key.pages();
+        for (int index = pages.pageCount() - 1; index >= 0; index--) {
+            CachedPage page = pages.at(index);
+            if (page != null && page.passed) {
                 sweep(key, page);
             }
         }
