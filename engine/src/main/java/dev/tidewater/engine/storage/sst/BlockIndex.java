@@ -38,11 +38,8 @@ final class BlockIndex {
      */
     record Match(Parts parts, byte[] frontier, boolean listsKey) {}
 
-    private static final int NEAR_GROUPS = 8;
-
     private final byte[] bytes;
     private final int[] hashes;
-    private final int lastHash;
     private final int[] groupStarts;
     private final int[] partsBefore;
     private final long[] positions;
@@ -65,7 +62,6 @@ final class BlockIndex {
         positions = new long[parts + 1];
         positions[0] = start;
         fill(group.reset(bytes, 0, bytes.length), cell);
-        lastHash = groups == 0 ? 0 : hashes[groups - 1];
         if (positions[parts] != end) {
             throw new MalformedException("a directory's parts end at " + positions[parts] + ", not at " + end);
         }
@@ -150,17 +146,9 @@ final class BlockIndex {
         return new Match(new Parts(first, part), CellNames.LAST, true);
     }
 
-    /** Hashes are spread evenly, and each step of a search waits for main memory. So it first tries the stretch where the hash should lie. */
     private int groupsBelow(int hash) {
         int low = 0;
         int high = hashes.length;
-        if (high > 2 * NEAR_GROUPS && hash > hashes[0] && hash < lastHash) {
-            int guess = (int) (((long) hash - hashes[0]) * high / ((long) lastHash - hashes[0]));
-            int before = Math.max(guess - NEAR_GROUPS, 0);
-            int after = Math.min(guess + NEAR_GROUPS, high - 1);
-            low = hashes[before] < hash ? before + 1 : low;
-            high = hashes[after] >= hash ? after : high;
-        }
         while (low < high) {
             int middle = (low + high) >>> 1;
             if (hashes[middle] < hash) {

@@ -124,11 +124,8 @@ record Lookup(
 
     /** A name, not before the query's start, before which a layer has no cell of the key from there on. It reads no data block. */
     private byte[] ceilingIn(SstReader reader) throws IOException {
-        if (numbers != null && !isOfEntries(reader)) {
-            return CellNames.LAST;
-        }
         byte[] ceiling = reader.root().names().ceiling(query.from());
-        return numbers != null && isNear(ceiling)
+        return isNear(ceiling) && isOfEntries(reader) && numbers != null
                 ? CellNames.later(ceiling, reader.ceilingOf(key, numbers))
                 : ceiling;
     }
@@ -161,7 +158,7 @@ record Lookup(
             }
             KeyScan scan = new KeyScan(reader, scans.size(), this);
             boolean hasCell = scan.seek();
-            if (numbers != null && !(hasCell && scan.cell.compareTo(numbers.end()) < 0)) {
+            if (numbers != null && isOfEntries(reader) && !(hasCell && scan.cell.compareTo(numbers.end()) < 0)) {
                 reader.learnLastBlocks();
             }
             if (hasCell) {

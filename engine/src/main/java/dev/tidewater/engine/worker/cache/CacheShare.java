@@ -25,7 +25,6 @@ final class CacheShare {
     final PageSource source;
     final Loader loader;
     final Deque<CachedKey> openKeys = new ArrayDeque<>();
-    final JustOpened justOpened = new JustOpened();
     /** Keeps the compiler from dropping reads that only warm the processor's cache. */
     int touched;
 

@@ -26,10 +26,8 @@ public final class CachedKey implements KeyHandle {
     final int hash;
     private final CacheShare share;
 
-    /** While it is open, its pages are either here or in a slot among those {@link JustOpened}. */
-    private @Nullable RecentCells ownPages;
-
-    private byte openSlot = JustOpened.NONE;
+    /** Null unless it is open. */
+    private @Nullable RecentCells pages;
 
     /** Out of date while it is open, and then kept only to be written over. So a key that changes makes no garbage that lives long. */
     private byte @Nullable [] flat;
@@ -176,21 +174,7 @@ public final class CachedKey implements KeyHandle {
         return share.loader.loadAtOnce(this, query, mustCache);
     }
 
-    private @Nullable RecentCells openPages() {
-        return openSlot == JustOpened.NONE ? ownPages : share.justOpened.at(openSlot);
-    }
-
-    /** Frees its slot, if it has one. */
-    private void setOwnPages(@Nullable RecentCells pages) {
-        if (openSlot != JustOpened.NONE) {
-            share.justOpened.remove(openSlot);
-            openSlot = JustOpened.NONE;
-        }
-        ownPages = pages;
-    }
-
     int pageCount() {
-        RecentCells pages = openPages();
         if (pages != null) {
             return pages.pageCount();
         }
@@ -199,16 +183,13 @@ public final class CachedKey implements KeyHandle {
 
     /** Its pages, if it is flat and has any. */
     byte @Nullable [] flat() {
-        return openPages() == null ? flat : null;
+        return pages == null ? flat : null;
     }
 
     /** Opens it. */
     RecentCells pages() {
-        RecentCells pages = openPages();
         if (pages == null) {
             pages = flat == null ? new RecentCells(1) : openFlat(flat);
-            openSlot = flat == null ? JustOpened.NONE : share.justOpened.add(pages);
-            ownPages = openSlot == JustOpened.NONE ? pages : null;
             share.account(pages.footprint());
         }
         listIfOpen();
@@ -222,47 +203,39 @@ public final class CachedKey implements KeyHandle {
     }
 
     private void listIfOpen() {
-        RecentCells pages = isListedAsOpen ? null : openPages();
-        if (pages != null && isFew(pages)) {
+        if (!isListedAsOpen && pages != null && isFew(pages)) {
             isListedAsOpen = true;
             share.onOpened(this);
-        } else if (pages != null && openSlot != JustOpened.NONE) {
-            setOwnPages(pages);
         }
     }
 
     boolean isOpenAndSmall() {
-        RecentCells pages = openPages();
         return pages != null && isFew(pages);
     }
 
     /** Whether it is open, and will need its pages again soon or has promised to keep some. */
     boolean isInUse() {
-        RecentCells pages = openPages();
         return pages != null && isFew(pages) && (retained || loads != null || pages.hasPinnedPage());
     }
 
     /** Whether it is open, and larger than both this and the array that it has. */
     boolean outgrows(int bytes) {
-        RecentCells pages = openPages();
         return pages != null && isFew(pages) && FlatPages.sizeOf(pages) > Math.max(bytes, lengthOf(flat));
     }
 
     /** Does nothing to the pages of a large key. None of them may be pinned. */
     void flatten() {
-        RecentCells pages = openPages();
         if (pages == null) {
             return;
         }
         int bytesBefore = lengthOf(flat);
         if (pages.pageCount() == 0) {
-            setOwnPages(null);
+            pages = null;
             dropFlat();
         } else if (isFew(pages) && writeFlat(pages)) {
             bytesBefore += pages.footprint();
-            setOwnPages(null);
+            pages = null;
         } else {
-            setOwnPages(pages);
             dropFlat();
         }
         share.account(lengthOf(flat) - bytesBefore);
@@ -270,7 +243,7 @@ public final class CachedKey implements KeyHandle {
 
     /** Hears that a call has taken effect. */
     void onApplied() {
-        if (largeFlatteningsLeft < MAX_LARGE_FLATTENINGS && openPages() == null) {
+        if (largeFlatteningsLeft < MAX_LARGE_FLATTENINGS && pages == null) {
             largeFlatteningsLeft++;
         }
     }
@@ -287,7 +260,6 @@ public final class CachedKey implements KeyHandle {
 
     /** Touches what the next event is likely to read, for {@link KeyTable#warm}. The result means nothing. */
     int touchFront() {
-        RecentCells pages = openPages();
         if (pages != null) {
             return key.length + pages.touchArray();
         }
@@ -296,7 +268,6 @@ public final class CachedKey implements KeyHandle {
 
     /** The same for what that leads to. */
     int touch(Depth depth) {
-        RecentCells pages = openPages();
         if (pages != null) {
             return pages.touchLikely(depth);
         }
