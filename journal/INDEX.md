@@ -7,6 +7,7 @@
 - [A drain that stays](decisions/a-drain-that-stays.md)
 - [A failover in one round trip to the store](decisions/a-failover-in-one-round-trip.md)
 - [A full cache at a quarter hour](decisions/a-full-cache.md)
+- [A miss in a move](decisions/a-miss-in-a-move.md)
 - [A range in three parts: order, state, and what connects them](decisions/a-range-in-three-parts.md)
 - [An engine that can be simulated](decisions/a-simulated-engine.md)
 - [A slow Kafka makes wider windows, and no gap](decisions/a-slow-kafka-makes-wider-windows.md)
@@ -43,6 +44,7 @@
 - [Why the first version was cheaper, and what storing results once would gain](decisions/cost-against-the-first-version.md)
 - [Why an event costs three times as much at a steady rate](decisions/cost-at-a-steady-rate.md)
 - [Commit interval, journal size and the JVM's collector](decisions/cost-of-a-commit.md)
+- [The cost of a scan](decisions/cost-of-a-scan.md)
 - [What an event costs](decisions/cost-of-an-event.md)
 - [A broadcast lookup sees a recorded cut, and waits for its turn](decisions/cuts-and-turns-for-lookups.md)
 - [Telling a dead machine from a paused process](decisions/dead-machines.md)
@@ -841,21 +843,27 @@
 - [TD8. If its input loses unread records, a job with `--until` waits in silence or reads later ones](bugs/bug-TD8-an-input-is-cut-short-of-its-end.md)
 - [TE1. Compaction during the first load of an `asTable()` gave a wrong join](bugs/bug-TE1-as-table-in-a-backlog.md)
 - [TE2. A late row was mapped once for each join](bugs/bug-TE2-late-row-mapped-twice.md)
+- [TE3b, TE4b. A join overlooks an election, and asks for an operator](bugs/bug-TE3b-an-election-is-forgotten.md)
 - [TE4. A join replaced the author's own `onLate`](bugs/bug-TE4-on-late-replaced.md)
 - [TE5. A long call that met eleven pauses still committed the job's fallback](bugs/bug-TE5-eleventh-pause.md)
 - [TE6. One early timer kept a value from expiring for a whole backfill](bugs/bug-TE6-early-timer-keeps-a-value-alive.md)
 - [TF1. JSON state whose getter gives a default for null blocked its range](bugs/bug-TF1-getter-with-a-default.md)
+- [TF1b, TF2b. A read names an offset of another partition, or of a deleted topic](bugs/bug-TF1b-a-read-names-the-home-partitions-offset.md)
 - [TF2. A number in a JSON input passed for a constant of an enum whose codes are text](bugs/bug-TF2-number-for-an-enum-with-codes.md)
 - [TF3. JSON state lost its order where a field was declared by an interface](bugs/bug-TF3-order-lost-behind-an-interface.md)
+- [TF3b, TF4b. The trial of a serde passed keys whose order differs in each JVM](bugs/bug-TF3b-a-serdes-trial-proved-nothing.md)
 - [TF4. After three growths, `copy-unread --key-order partitions` still reordered the events of a few keys](bugs/bug-TF4-three-growths-and-few-keys.md)
 - [TF5. A missing primitive could be read as 0 if its class had a setter or a creator](bugs/bug-TF5-missing-primitive-beside-a-setter.md)
 - [TF6. An export could not be imported if one stage had abandoned a name that another keeps](bugs/bug-TF6-import-with-a-shared-abandoned-name.md)
 - [TF7. A job from an imported export adopted a grown output unasked](bugs/bug-TF7-import-adopts-a-grown-output.md)
 - [TG1. A null in JSON state came back as its field's default](bugs/bug-TG1-null-that-came-back-as-a-default.md)
+- [TG1b. An added erasure still wipes keys that were deleted and created again](bugs/bug-TG1b-an-added-erasure-wipes-a-key-that-came-back.md)
 - [TG2. A job's own function for late events could change the row that a join got](bugs/bug-TG2-own-late-function-changed-the-row.md)
 - [TG3. Late rows took a flow's branches in another order, and blocked a sound job](bugs/bug-TG3-late-rows-in-the-order-of-the-joins.md)
+- [TG3b, TG4b. A job that ends at a time loses the keys of a compacted topic](bugs/bug-TG3b-an-end-at-a-time-loses-compacted-keys.md)
 - [TG4. A number in a JSON input passed for a constant of an enum whose codes are letters](bugs/bug-TG4-number-for-an-enum-with-letters.md)
 - [TG5. JSON state with a getter's default and a set blocked its range](bugs/bug-TG5-default-beside-a-set.md)
+- [TG5b. A join that an upgrade adds or replaces gives its backlog no row, if that row is deleted later](bugs/bug-TG5b-a-replaced-join-loses-deleted-rows.md)
 - [TG6. A refusal sent the copy of an input that had grown once into the wrong order](bugs/bug-TG6-one-growth-and-a-clock-that-steps-back.md)
 - [TG7. A job's own function for late events saw a row that a map had changed](bugs/bug-TG7-own-late-function-saw-a-changed-row.md)
 - [TG8. A getter's default blocked its range if Jackson named the property differently](bugs/bug-TG8-default-of-an-oddly-named-field.md)
