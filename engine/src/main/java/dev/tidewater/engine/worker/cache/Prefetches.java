@@ -2,11 +2,13 @@ package dev.tidewater.engine.worker.cache;
 
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.PageQuery;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads the pages that a range's keys are about to walk into. Nothing waits for them.
@@ -18,8 +20,17 @@ final class Prefetches {
     private static final int MAX_PUT_OFF = 32_768;
     private static final int MAX_PASSED_OVER = 128;
 
-    /** The name is a page's own bound, so asking twice gives the same array. */
     private record Wish(CachedKey key, byte[] name) {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Wish that && key == that.key && Arrays.equals(name, that.name);
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * key.hash + Arrays.hashCode(name);
+        }
+
         boolean isOpen() {
             return key.pageCount() > 0 && key.covering(name) == null;
         }

@@ -251,6 +251,21 @@ class RangeCacheTest {
         assertThat(queries).map(PageQuery::from).containsExactlyElementsOf(names);
     }
 
+    /** A key's bounds are new arrays each time that it is opened. */
+    @Test
+    void aKeyThatAsksAgainAndAgainTakesOneTurn() {
+        storeEntries(0, 100);
+        call(0, state -> set(state, "x"));
+        int[] turns = {0};
+        Prefetches prefetches = new Prefetches(cache, _ -> true, () -> turns[0]-- > 0);
+        IntStream.range(0, 3).forEach(_ -> prefetches.add(keyOf(0), List.of(entryQuery(0, 50).from())));
+
+        turns[0] = 3;
+        prefetches.catchUp();
+
+        assertThat(turns[0]).isEqualTo(2);
+    }
+
     @Test
     void anInheritedPageNeverReplacesAWriteOrADeletion() {
         call(0, state -> set(state, "old"));
