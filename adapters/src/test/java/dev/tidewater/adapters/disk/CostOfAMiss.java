@@ -38,7 +38,7 @@ import java.util.function.IntConsumer;
 
 /**
  * Prints what the metering job's misses cost on one thread, with a real cache and real files. It is a benchmark, and no test. Run it with
- * the options in conf/worker.options and an empty directory with room for 1 GB, and read the last round. See journal/decisions/cold-reads.md.
+ * the options in conf/worker.options and an empty directory with room for 1 GB, and read the last round. See journal/decisions/local-misses.md.
  */
 final class CostOfAMiss implements PageSource {
     private record Slot(long wh, long seal) {}
@@ -87,6 +87,7 @@ final class CostOfAMiss implements PageSource {
     private CostOfAMiss(Path directory) throws IOException {
         this.directory = directory;
         this.files = new SstFiles(new LocalDisk(directory), new MemoryStore(), 4096, 64 << 20);
+        files.allowDenseBlocks();
         Arrays.setAll(keys, meter -> Codecs.STRING.encode("m" + (10_000_000 + meter)));
         for (int part = 0; part < 8; part++) {
             int width = Slice.ALL.width() / 8;

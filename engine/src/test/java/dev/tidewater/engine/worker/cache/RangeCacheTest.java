@@ -117,11 +117,11 @@ class RangeCacheTest {
             model.put(at, value);
             if (random.nextInt(3) == 0) {
                 takeSnapshot();
-                // The sweep must free a quarter of what the key has.
-                long excess = 20_000 - memory.usedBytes() * 3 / 4;
-                memory.account(excess);
+                // This write keeps the key in memory, while all its other pages go.
+                call(0, state -> set(state, value));
+                memory.account(100_000);
                 memory.sweep();
-                memory.account(-excess);
+                memory.account(-100_000);
             }
             if (random.nextInt(100) == 0) {
                 cache.tick();
@@ -574,7 +574,9 @@ class RangeCacheTest {
 
     private <T> T call(int index, Function<KeyState, T> function) {
         running = keyOf(index);
-        running.setRetained(percentAtOnce == 0);
+        if (percentAtOnce == 0) {
+            running.setRetained(true);
+        }
         access.begin(running, null, false);
         T result = function.apply(access);
         WriteSet writes = access.writes();
