@@ -2,7 +2,6 @@ package dev.tidewater.engine.controller.savepoints;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
-import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
@@ -10,6 +9,7 @@ import dev.tidewater.engine.controller.log.SchemaHistory;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.controller.tables.InputProbe;
+import dev.tidewater.engine.controller.tables.MovedLookups;
 import dev.tidewater.engine.controller.tables.TurnStages;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.KeyGroups;
@@ -35,7 +35,6 @@ import dev.tidewater.engine.storage.schema.ExampleValues;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.SchemaVerdict;
 import dev.tidewater.engine.storage.schema.Vouching;
-import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -188,7 +187,9 @@ public final class Restoration {
 
     private static void decide(
             LeaderContext context, Origin origin, Savepoint savepoint, JobTopology found, List<Checkpoint> parts) {
-        JobTopology layout = withLoadsForErasures(TurnStages.noteIn(found, parts), context.job(), parts);
+        JobTopology layout =
+                ErasureLoads.noteIn(TurnStages.noteIn(found, parts), context.job(), savepoint, origin, parts);
+        MovedLookups lookups = new MovedLookups(layout, parts);
         List<Checkpoint> starts = new ArrayList<>();
         for (Checkpoint part : cutBetweenGrains(
                 parts,
@@ -197,30 +198,15 @@ public final class Restoration {
             Checkpoint placed = layout.preloadOf(part.range().partition())
                     .map(preload -> part.withOffsets(_ -> preload.startOffset()))
                     .orElse(part);
-            starts.add(Checkpoint.inherit(new Epoch(starts.size() + 1L), part.range(), List.of(placed)));
+            Stage<?, ?> stage =
+                    context.job().stages().get(layout.stageOf(part.range().partition()));
+            starts.add(Checkpoint.inherit(
+                    new Epoch(starts.size() + 1L), part.range(), List.of(lookups.passTo(stage, placed))));
         }
         LOG.info("Creating {} from savepoint {}", layout.instance(), savepoint.id());
         context.decisions()
                 .decide(new ControlEvent.Restored(
                         layout, starts, SchemaHistory.of(savepoint, writersOf(savepoint, origin))));
-    }
-
-    /**
-     * An import may have no watermark, which would tell an erasure that its table's history is older than the state. That history is then
-     * loaded as in a new job, so that no tombstone takes effect before the row that follows it is known.
-     */
-    private static JobTopology withLoadsForErasures(JobTopology layout, Job job, List<Checkpoint> parts) {
-        if (!SourceMark.hasErasures(job)
-                || parts.stream().anyMatch(part -> part.highestWatermark() != WatermarkRule.NONE)) {
-            return layout;
-        }
-        JobTopology loading = layout;
-        for (int stage = 0; stage < job.stages().size(); stage++) {
-            if (job.stages().get(stage).readsVersions()) {
-                loading = loading.with(stage, layout.inputs().get(stage).state().withLoadsVersions(true));
-            }
-        }
-        return loading;
     }
 
     private static JobTopology withVerdicts(JobTopology layout, Savepoint savepoint, List<StageStart.Mode> modes) {

@@ -130,6 +130,23 @@ final class WindowCuts {
         return new Turn(dueMillis, cut, Optional.of(window.cut()));
     }
 
+    /** Whether a record's timestamp lies outside its gap, and its own lookups will see the end of that whichever cut its turn begins at. */
+    boolean isStraggler(RecordWindow window, Records records, int index) {
+        return isOrderedByStamps(window) && stamps.isStragglerIn(window, records, index);
+    }
+
+    /** It leaves each lookup all the versions of a gap to choose from. */
+    Turn earliestTurnIn(RecordWindow gap, long knownNanos) {
+        return new Turn(
+                gap.afterMillis(),
+                cutByStamps(timeOfDayAt(gap.afterMillis()), gap, knownNanos),
+                Optional.of(gap.cut()));
+    }
+
+    private long timeOfDayAt(long millis) {
+        return shared.order().clock().timeOfDayAt(millis, shared.clock());
+    }
+
     /** For a time of the job's own clock that lies in a gap. */
     Turn turnAt(long millis, RecordWindow gap, long knownNanos) {
         LookupTime time = LookupTime.at(shared.clock().nowMillis() - (nowMillis() - millis), false);
@@ -163,6 +180,30 @@ final class WindowCuts {
         return doFit;
     }
 
+    /** The window by which a record takes its place among other partitions'. In a gap it has the cut and the time that its timestamp has chosen. */
+    RecordWindow inOrderOf(RecordWindow window, Turn turn) {
+        if (!isOrderedByStamps(window) || !namesEveryTable(turn.cut())) {
+            return window;
+        }
+        long millis = Math.max(window.afterMillis(), Math.min(turn.dueMillis(), window.byMillis()));
+        return new RecordWindow(millis, millis, true, window.cutBefore(), turn.cut());
+    }
+
+    /** The same for a record that has no turn yet. It is null until the worker's copies have come far enough. */
+    @Nullable
+    RecordWindow inOrderOfStamp(RecordWindow window, long stampMillis) {
+        if (!isOrderedByStamps(window) || !namesEveryTable(window.cut())) {
+            return window;
+        }
+        long millis = nowMillis() - (shared.clock().nowMillis() - Math.max(0, stampMillis));
+        return isReadyFor(window, nanos()) ? inOrderOf(window, turnAt(millis, window, nanos())) : null;
+    }
+
+    /** Whether the records of a window can have several turns, which their timers go by too. */
+    boolean isOrderedByStamps(RecordWindow window) {
+        return window.isGap() && !isExact(window) && shared.joins().has(Feature.TIMERS_BY_STAMPS);
+    }
+
     /** For the timers that a record fires. Where they see the end of a gap, they see the latest of a table whose end is unknown. */
     Turn forTimers(Turn ofRecord) {
         return shared.joins().has(Feature.TIMERS_BY_STAMPS)
@@ -171,11 +212,7 @@ final class WindowCuts {
     }
 
     long aheadMillis() {
-        long most = 0;
-        for (TableCopy<?, ?> copy : all) {
-            most = Math.max(most, copy.aheadMillis());
-        }
-        return most;
+        return TableCopy.aheadMillisOf(all);
     }
 
     /** If the worker had the cut's last change long before the record came, the senders' progress may have passed that time already. */
