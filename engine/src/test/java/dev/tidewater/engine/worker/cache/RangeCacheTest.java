@@ -258,7 +258,8 @@ class RangeCacheTest {
         call(0, state -> set(state, "x"));
         int[] turns = {0};
         Prefetches prefetches = new Prefetches(cache, _ -> true, () -> turns[0]-- > 0);
-        IntStream.range(0, 3).forEach(_ -> prefetches.add(keyOf(0), List.of(entryQuery(0, 50).from())));
+        IntStream.range(0, 3)
+                .forEach(_ -> prefetches.add(keyOf(0), List.of(entryQuery(0, 50).from())));
 
         turns[0] = 3;
         prefetches.catchUp();
