@@ -45,9 +45,8 @@ public final class ReadChecker {
             if (count < floor) {
                 throw new Violation("P3", read + " shows " + count + " events, after " + floor + " had been seen");
             }
-            if (count != history.countBefore(answer.offset())) {
-                throw new Violation(
-                        "P3", read + " shows " + count + " events, not " + history.countBefore(answer.offset()));
+            if (count != history.countAt(answer)) {
+                throw new Violation("P3", read + " shows " + count + " events, not " + history.countAt(answer));
             }
         };
     }

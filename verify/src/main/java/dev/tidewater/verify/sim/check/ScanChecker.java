@@ -78,6 +78,6 @@ public final class ScanChecker {
         if (!line.key().equals(key.key()) || !line.equals(version.line())) {
             throw new Violation("P3", "a scan shows a value that " + key.key() + " never had: " + line);
         }
-        return new ReadAnswer(Optional.of(version.view()), answer.epoch(), answer.offset());
+        return new ReadAnswer(Optional.of(version.view()), answer.epoch(), answer.offset(), answer.partition());
     }
 }

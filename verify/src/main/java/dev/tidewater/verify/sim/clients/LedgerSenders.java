@@ -172,10 +172,8 @@ public final class LedgerSenders {
             int partition = scenario.partitionOf(key.key(), partitions);
             if (partition != key.partition()) {
                 LedgerEvent event = new LedgerEvent(LedgerEvent.Kind.COUNT, nextId(), 0, 0);
-                produce(partition, record(key, event));
-                // The oracle's offsets are those of the key's first partition, whose last event is committed first.
-                long offset = key.versions().getLast().offset();
-                expectations.add(() -> oracle.apply(key, event, offset, now));
+                Place place = new Place(partition, produce(partition, record(key, event)));
+                expectations.add(() -> oracle.applyMoved(key, event, place, now));
             }
         }
         return () -> expectations.forEach(Runnable::run);

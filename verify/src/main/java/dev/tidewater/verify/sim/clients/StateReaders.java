@@ -105,7 +105,7 @@ public final class StateReaders {
                 result -> {
                     if (result instanceof Result.Ok<ReadAnswer>(ReadAnswer answer) && !stopped) {
                         world.coverage().reached(SaveSituation.NAMED_STATE_READ);
-                        int count = key.countBefore(answer.offset());
+                        int count = key.countAt(answer);
                         List<String> found = cellsIn(answer.view().orElseThrow());
                         cellsAfter
                                 .apply(count)
@@ -118,7 +118,7 @@ public final class StateReaders {
                         Optional<byte[]> view = count == 0
                                 ? Optional.empty()
                                 : Optional.of(key.versions().get(count - 1).view());
-                        check.accept(new ReadAnswer(view, answer.epoch(), answer.offset()));
+                        check.accept(new ReadAnswer(view, answer.epoch(), answer.offset(), answer.partition()));
                     }
                 });
     }

@@ -13,6 +13,7 @@ import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.verify.sim.jobs.Ledger.Line;
 import dev.tidewater.verify.sim.world.Violation;
 import java.util.ArrayList;
@@ -34,17 +35,30 @@ public final class LedgerOracle {
      * A key after one of its events.
      *
      * @param book the key of the event's record in {@link Ledger#ENTRIES}, if it has one
+     * @param moved where the event lies, if a growth has put it in another partition. The offset is then that of the key's last event at home
      */
-    public record Version(long offset, Line line, @Nullable String book, byte[] view) {}
+    public record Version(
+            long offset,
+            Line line,
+            @Nullable String book,
+            byte[] view,
+            @Nullable Place moved) {}
 
     /** A key's versions, the one after its first event first. */
     public record History(String key, int partition, PlainState state, List<Version> versions) {
-        public int countBefore(long offset) {
+        /** The input grows only once the job has had all its earlier events. */
+        public int countAt(ReadAnswer answer) {
+            Place reached = new Place(answer.partition().orElse(partition), answer.offset());
             int count = versions.size();
-            while (count > 0 && versions.get(count - 1).offset >= offset) {
+            while (count > 0 && !isBefore(versions.get(count - 1), reached)) {
                 count--;
             }
             return count;
+        }
+
+        private boolean isBefore(Version version, Place reached) {
+            Place place = version.moved == null ? new Place(partition, version.offset) : version.moved;
+            return place.partition == reached.partition ? place.offset < reached.offset : version.moved == null;
         }
     }
 
@@ -58,10 +72,20 @@ public final class LedgerOracle {
     }
 
     public void apply(History history, LedgerEvent event, long offset, long timestampMillis) {
+        apply(history, event, offset, timestampMillis, null);
+    }
+
+    /** For an event that a growth has put in another partition than its key's first. */
+    public void applyMoved(History history, LedgerEvent event, Place place, long timestampMillis) {
+        // The last event of the first partition is committed first.
+        apply(history, event, history.versions.getLast().offset, timestampMillis, place);
+    }
+
+    private void apply(History history, LedgerEvent event, long offset, long timestampMillis, @Nullable Place moved) {
         Call call = new Call(history.state, timestampMillis);
         Ledger.apply(history.key, event, call);
         byte[] view = Objects.requireNonNull(Ledger.view(history.key, history.state));
-        history.versions.add(new Version(offset, Objects.requireNonNull(call.line), call.book, view));
+        history.versions.add(new Version(offset, Objects.requireNonNull(call.line), call.book, view, moved));
         entries += call.book == null ? 0 : 1;
         if (call.lookup != null) {
             firstLookups.add(call.lookup);
