@@ -25,10 +25,12 @@ import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.jobs.Spellings;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +95,36 @@ class SentOffsetsTest {
         job.assertEveryKeyHasPassedItsLastRecord();
     }
 
+    /** Each partition is cut, and one key stops twice, so that its range is behind when it is joined, and then comes only part of the way. */
+    @Test
+    void belowLevelFourKeysThatAreAheadAfterAMergeNameNoOffsetOfTheOthers() {
+        Set<String> stops = new HashSet<>(Set.of("first stop", "second stop"));
+        Counts job = new Counts(Spellings.ANY_CASE, 3, stage -> stage, stops);
+        job.cluster.ensureWorkers(12);
+        job.pass(15);
+        job.sendAndRead(100);
+        job.rescale(12);
+        job.pass(30);
+        for (String stop : List.of("first stop", "second stop")) {
+            KEYS.stream().limit(PARTITIONS).forEach(key -> job.send(key, stop));
+            job.sendAndRead(100);
+        }
+        job.rescale(1);
+        job.pass(30);
+
+        stops.remove("first stop");
+        job.pass(120);
+
+        assertThat(job.readAll())
+                .filteredOn(seen -> seen.offset() != SentOffsets.UNKNOWN)
+                .allSatisfy(job::assertExact);
+        stops.clear();
+        job.pass(120);
+        job.sendAndRead(100);
+        job.pass(1);
+        job.assertEveryKeyHasPassedItsLastRecord();
+    }
+
     @Test
     void aRecordThatWaitsForItsTurnHasNotBeenPassed() {
         BroadcastTable<String, String> rows = new BroadcastTable<>(StagedResults.ROWS, Codecs.STRING, Codecs.STRING);
@@ -148,7 +180,7 @@ class SentOffsetsTest {
     @ParameterizedTest
     @CsvSource({"true, 6", "true, 4", "false, 6", "false, 4"})
     void anAnswerNamesTheKeysNewPartitionOnceTheTopicHasGrown(boolean isRekeyed, int partitions) {
-        Counts job = new Counts(isRekeyed ? Spellings.ANY_CASE : Codecs.STRING, 4, stage -> stage);
+        Counts job = new Counts(isRekeyed ? Spellings.ANY_CASE : Codecs.STRING, 4, stage -> stage, Set.of());
         job.sendAndRead(100);
         job.pass(1);
         job.assertExact(50);
@@ -172,15 +204,20 @@ class SentOffsetsTest {
         private int sent;
 
         Counts(int level, UnaryOperator<Stage.Builder<String, String>> change) {
-            this(Spellings.ANY_CASE, level, change);
+            this(Spellings.ANY_CASE, level, change, Set.of());
         }
 
-        Counts(Codec<String> keys, int level, UnaryOperator<Stage.Builder<String, String>> change) {
+        /** @param stops the values at which it blocks */
+        Counts(Codec<String> keys, int level, UnaryOperator<Stage.Builder<String, String>> change, Set<String> stops) {
             super(change.apply(Job.reading(INPUT, keys, TEXT))
                     .keeping(COUNT)
                     .answering((_, state) -> TEXT.encode("" + state.state(COUNT).orElse(0L)))
-                    .process((_, _, context) ->
-                            context.state(COUNT).set(context.state(COUNT).orElse(0L) + 1)));
+                    .process((_, value, context) -> {
+                        if (stops.contains(value)) {
+                            throw new IllegalStateException(value);
+                        }
+                        context.state(COUNT).set(context.state(COUNT).orElse(0L) + 1);
+                    }));
             isRekeyed = keys.hasSeveralSpellings();
             cluster.kafka().grow(INPUT, PARTITIONS);
             cluster.pinFeatureLevel(level);
@@ -210,7 +247,12 @@ class SentOffsetsTest {
         }
 
         void sendOne(String key) {
-            offsets.computeIfAbsent(key, _ -> new ArrayList<>()).add(write(INPUT, key, ""));
+            send(key, "");
+        }
+
+        @Override
+        void send(String key, String value) {
+            offsets.computeIfAbsent(key, _ -> new ArrayList<>()).add(write(INPUT, key, value));
         }
 
         void sendAndRead(int records) {

@@ -16,6 +16,7 @@ import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.SentOffsets;
+import dev.tidewater.engine.storage.checkpoint.SlicePosition;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.worker.state.KeyHandle;
 import java.util.HashMap;
@@ -55,6 +56,9 @@ final class SentPosition {
     private final Partitioner partitioner;
     private final Predicate<KeyHandle> mayHoldRecordsOf;
 
+    /** Keys that are ahead have had records beyond those that pass before this offset. It is 0 if their earlier owners have said which. */
+    private final long countsFrom;
+
     /** By the numbers of their lanes. */
     private final Map<Integer, Long> unsealed = new HashMap<>();
 
@@ -78,7 +82,14 @@ final class SentPosition {
                 .partitioner();
         this.mayHoldRecordsOf = holds;
         this.front = Front.in(taskContext.inputs().layout(), frontNumber);
-        this.sealed = start.source().sentOffsets();
+        List<SentOffsets> known = start.source().sentOffsets();
+        List<SlicePosition> leads = start.source().leads();
+        boolean isWhole = leads.stream()
+                .allMatch(lead -> known.stream().anyMatch(part -> part.slice().covers(lead.slice())));
+        this.countsFrom = isWhole
+                ? 0
+                : leads.stream().mapToLong(SlicePosition::offset).max().orElseThrow();
+        this.sealed = isWhole ? known : List.of();
         this.counted = sealed;
     }
 
@@ -98,7 +109,7 @@ final class SentPosition {
         SentRecord.Place place = SentRecord.placeIn(
                         records.data(), records.valueStarts()[index] + header, records.valueLengths()[index] - header)
                 .orElse(null);
-        if (header == 0 || place == null) {
+        if (header == 0 || place == null || records.offsets()[index] < countsFrom) {
             return;
         }
         followLayout();
