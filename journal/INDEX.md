@@ -419,6 +419,7 @@
 - [FC3. A leader that dies in a savepoint can stop a job for several timeouts](bugs/bug-FC3-a-leader-that-dies-in-a-savepoint-stops-the-job.md)
 - [FC4. A backdated change beats a later one if it is read last](bugs/bug-FC4-a-backdated-change-wins-if-it-is-read-last.md)
 - [FJ1. Across a growth in a gap, a sender's last change loses if its timestamp goes back](bugs/bug-FJ1-stamps-overrule-a-growth-in-a-gap.md)
+- [FJ2. After a restore, a backdated change loses to one that is in the savepoint](bugs/bug-FJ2-a-backdated-change-loses-to-a-saved-one.md)
 - [FJ3. With the topic of ticks missing, a backlog moved at 0.6 MB/s](bugs/bug-FJ3-a-missing-topic-of-ticks-slows-a-backlog.md)
 - [FK1. A range's other keys wait while a join by foreign key sends a large change](bugs/bug-FK1-other-keys-wait-for-a-large-change.md)
 - [FK2. In a re-keyed stage, the watermark went back after a late event](bugs/bug-FK2-a-late-event-raised-the-watermark.md)

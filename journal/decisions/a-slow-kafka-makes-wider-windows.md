@@ -32,5 +32,5 @@ A gap is a time in which no node was waiting for an answer that came. Width alon
 ## Wrong guesses
 - **"Each poller can learn by itself."** A worker polls a table only when a record needs it, so the first record after Kafka had become slow lost its table. A node's questions now share what they learn.
 - **"A step that waits out a quota needs no test of its own."** Its planted bug survived, and the stricter test then failed without it. The stopwatch read the clock twice, and a timer that fired between the two readings ended the step.
-- **"Only the confirmations can mistake distance for an outage."** Once a range also sampled its followers ([RD3](../bugs/bug-RD3-a-followers-stall-stops-a-join.md)), a real join at 70 ms missed all 140 slow events again, unasked. That sample had a fixed 0.2 s too, and now follows the answer times. No simulated test shows this.
+- **"Only the confirmations can mistake distance for an outage."** Once a range also sampled its followers ([RD3](../bugs/bug-RD3-a-followers-stall-stops-a-join.md)), a real join at 70 ms missed all 140 slow events again, unasked. That sample had a fixed 0.2 s too, and now follows the answer times. The simulator's samples took no time, so no test showed it. They now do, for `NeedlessQuestionsTest.butADistantKafkaIsNoStallAndExcusesNoSlowClock`.
 - **"Complete ticks will cure a quota."** They end the misses. But a round then takes six seconds, and beside a slow clock that is how late the rows are.

@@ -17,6 +17,7 @@ import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.ports.SimPartition;
+import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Weather;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +26,8 @@ import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every sender and every clock is sound, so the job must go on with no operator. */
 class NeedlessQuestionsTest {
@@ -47,6 +50,19 @@ class NeedlessQuestionsTest {
         List<String> problems = job.problemsAtLast();
 
         KnownBug.expectFailure("RD3b", "order-join", () -> assertThat(problems).isEmpty());
+    }
+
+    /** Each sample of the followers then takes several round trips. */
+    @ParameterizedTest
+    @ValueSource(longs = {35, 70, 110})
+    void butADistantKafkaIsNoStallAndExcusesNoSlowClock(long oneWayMillis) {
+        Joining job = new Joining();
+        job.world.weather().slowness().moveBrokersAway(oneWayMillis * Timeline.MILLIS);
+        job.pass(60);
+
+        job.deliverAnEventBehindAChange(job.only(INPUT), "key", -1);
+
+        assertThat(job.problemsAtLast()).anyMatch(problem -> problem.contains("order-join"));
     }
 
     @Test

@@ -57,6 +57,8 @@ public final class SimLog implements Log {
     /** A real client opens them when its term begins. */
     private final SimSockets firstSockets;
 
+    private long followerSamples;
+
     public SimLog(World world, SimKafka kafka, SimLoop loop, long timeoutNanos) {
         this.world = world;
         this.kafka = kafka;
@@ -275,10 +277,17 @@ public final class SimLog implements Log {
                 .mapToLong(SimPartition::writersWaitMillis)
                 .max()
                 .orElse(0);
-        then.accept(
-                millis > 1_000
-                        ? Result.failed(Result.Fault.UNAVAILABLE, topic + " has records that still wait for a follower")
-                        : Result.ok(millis));
+        Result<Long> answer = millis > 1_000
+                ? Result.failed(Result.Fault.UNAVAILABLE, topic + " has records that still wait for a follower")
+                : Result.ok(millis);
+        // A sample takes one round trip or several, which counts if the brokers are far away.
+        long nanos = (followerSamples++ % 2 == 0 ? 2 : 8)
+                * world.weather().slowness().distanceNanos();
+        if (nanos == 0) {
+            then.accept(answer);
+        } else {
+            loop.schedule(nanos, () -> then.accept(answer));
+        }
     }
 
     @Override
