@@ -15,7 +15,9 @@ A later change cancelled a tombstone only if the operator's watermark had passed
 ## Fix
 A mark says whether a change of the history was late at its source. Such changes cancel each other whatever the operator's watermark is.
 
-A key that has state while its table loads got that state before the erasure. Nothing says how old it is, so a row of the load cancels the tombstones before it. Our first try asked only whether the operator had no watermark, which missed the quiet partition. An import now loads an unread table too, if it has no watermark or the table feeds only erasures.
+A key that has state while its table loads got that state before the erasure. Nothing says how old it is, so a row of the load cancels the tombstones before it. Our first try asked only whether the operator had no watermark, which missed the quiet partition. An import that adds the table to an export now loads it too, if there is no watermark or the table feeds only erasures.
+
+**FT1.** At first every import loaded an unread table. An outside test of 7ed8bc4dd then imported counts from another system into a job that had always had its erasure. Ten customers were deleted and signed up again after that import, and all kept their counts. The import now marks the tables that it adds.
 
 **What stays.** A `joinAsOf` refuses rows from behind its watermark, so an import does not load a table that feeds one as well. If that import's state is ahead of its watermark, a deletion between the two still erases.
 

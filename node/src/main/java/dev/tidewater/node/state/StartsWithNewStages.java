@@ -33,7 +33,8 @@ final class StartsWithNewStages implements StartPositions {
     @Override
     public Savepoint.Input inputOf(StageLayout stage) {
         if (!exported.goesOn(stage.stage())) {
-            return added().inputOf(stage);
+            Savepoint.Input input = added().inputOf(stage);
+            return stage.stage().readsVersions() ? input.withPast(input.past().withBegun(false)) : input;
         }
         Savepoint.Input input = exported.inputOf(stage);
         boolean hasItsTables = job.stages().stream()

@@ -45,10 +45,19 @@ class ImportedErasureTest extends StagedResults {
     @Test
     void alsoIfThereIsNoWatermark() throws IOException {
         SavepointId saved = saveAndLoseTheJob();
-        forgetWatermarks();
+        forgetWatermarks(/* isTableAdded= */ true);
         write(INPUT, "a meter", "other");
 
         assertThat(countsAfterStartingFrom(saved)).containsExactlyInAnyOrder("ann 2", "bob 1");
+    }
+
+    /** The import then says that the counts are from before the deletion. */
+    @Test
+    void butNotIfTheStateHasAlwaysHadItsErasure() throws IOException {
+        SavepointId saved = saveAndLoseTheJob();
+        forgetWatermarks(/* isTableAdded= */ false);
+
+        assertThat(countsAfterStartingFrom(saved)).containsExactlyInAnyOrder("ann 1", "bob 1");
     }
 
     private List<String> countsAfterStartingFrom(SavepointId saved) {
@@ -86,14 +95,19 @@ class ImportedErasureTest extends StagedResults {
         pass(10);
     }
 
-    private void forgetWatermarks() throws IOException {
+    private void forgetWatermarks(boolean isTableAdded) throws IOException {
         Catalog catalog = new Catalog(cluster.store().connect("operator"));
         Savepoint taken = catalog.list().getFirst().manifest().orElseThrow();
         List<Checkpoint> parts = taken.parts().stream()
                 .map(part -> part.advancedTo(part.offset(), WatermarkRule.NONE))
                 .toList();
+        List<Savepoint.Input> inputs = taken.inputs().stream()
+                .map(input -> isTableAdded && input.topic().equals(ROWS)
+                        ? input.withPast(input.past().withBegun(false))
+                        : input)
+                .toList();
         catalog.publish(new Savepoint(
-                taken.id(), taken.job(), taken.label(), taken.takenMillis(), taken.inputs(), taken.writers(), parts));
+                taken.id(), taken.job(), taken.label(), taken.takenMillis(), inputs, taken.writers(), parts));
     }
 
     private static Job job() {

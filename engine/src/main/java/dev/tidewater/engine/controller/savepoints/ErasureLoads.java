@@ -8,16 +8,22 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * An import can bring state together with an erasure whose table is yet to be read. That table is loaded as in a new job, so that no old
+ * An import can add an erasure and its table to the state of an export. That table is loaded as in a new job, so that no old
  * tombstone takes effect before the row that follows it is known.
  */
 final class ErasureLoads {
     private ErasureLoads() {}
 
-    /** A table that has been read before has no backlog in the layout, and so loads nothing. */
-    static JobTopology noteIn(JobTopology layout, Job job, Savepoint savepoint, Origin origin, List<Checkpoint> parts) {
+    /** Whether an import has added that stage, a table in event time, to an export. */
+    static boolean isAddedTable(Stage<?, ?> stage, Savepoint.Input saved) {
+        return stage.readsVersions() && saved.past().hasBegun().equals(Optional.of(false));
+    }
+
+    /** Any other import says that its state is from before all that the table has yet to give, so each deletion there counts. */
+    static JobTopology noteIn(JobTopology layout, Job job, Savepoint savepoint, List<Checkpoint> parts) {
         if (!SourceMark.hasErasures(job)) {
             return layout;
         }
@@ -26,10 +32,8 @@ final class ErasureLoads {
         for (int number = 0; number < job.stages().size(); number++) {
             Stage<?, ?> stage = job.stages().get(number);
             JobTopology.Input input = layout.inputs().get(number);
-            // Another topic has changes that are new to an erasure which was there before.
-            boolean isSameTopic = !origin.freshInput()
-                    && !StageStart.isOtherTopic(savepoint.inputs().get(number), input);
-            if (stage.readsVersions() && (!hasWatermark || (isSameTopic && feedsOnlyErasures(job, stage)))) {
+            if (isAddedTable(stage, savepoint.inputs().get(number))
+                    && (!hasWatermark || feedsOnlyErasures(job, stage))) {
                 loading = loading.with(number, input.state().withLoadsVersions(true));
             }
         }

@@ -83,12 +83,16 @@ public record KeptHomes(
         return kept;
     }
 
-    /** Whether an import has a stage read all that its topic holds, and knows nothing of it. Ask before any homes are kept. */
-    boolean isUnreadBy(Savepoint savepoint, int stage) {
+    /**
+     * Whether an import has a stage read all that its topic holds, and knows nothing of it but, perhaps, that it was added. Ask before any homes
+     * are kept.
+     */
+    boolean isUnreadBy(Savepoint savepoint, Job job, int stage) {
         int partitions = layout.inputs().get(stage).partitions();
         Savepoint.Input saved = savepoint.inputs().get(stage);
         return savepoint.mayBeImport()
-                && saved.recordedPast().isEmpty()
+                && (saved.recordedPast().isEmpty()
+                        || ErasureLoads.isAddedTable(job.stages().get(stage), saved))
                 && saved.partitions() == partitions
                 && IntStream.range(0, partitions)
                         .allMatch(partition -> savepoint.partsOf(stage, partition).stream()

@@ -118,7 +118,7 @@ public final class Restoration {
                                                     starts,
                                                     savepoint,
                                                     present.keepingThoseOf(savepoint),
-                                                    stage -> present.isUnreadBy(savepoint, stage),
+                                                    stage -> present.isUnreadBy(savepoint, context.job(), stage),
                                                     probe,
                                                     crew,
                                                     refuse,
@@ -187,8 +187,7 @@ public final class Restoration {
 
     private static void decide(
             LeaderContext context, Origin origin, Savepoint savepoint, JobTopology found, List<Checkpoint> parts) {
-        JobTopology layout =
-                ErasureLoads.noteIn(TurnStages.noteIn(found, parts), context.job(), savepoint, origin, parts);
+        JobTopology layout = ErasureLoads.noteIn(TurnStages.noteIn(found, parts), context.job(), savepoint, parts);
         MovedLookups lookups = new MovedLookups(layout, parts);
         List<Checkpoint> starts = new ArrayList<>();
         for (Checkpoint part : cutBetweenGrains(

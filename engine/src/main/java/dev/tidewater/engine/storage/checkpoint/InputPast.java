@@ -8,7 +8,8 @@ import java.util.Optional;
  * What is recorded about a join, one of its sides, or a table, because Kafka cannot tell it later. It is kept in the control log, in
  * savepoints and in exports. A part that is empty was never recorded, as by commit d85756c7, or below feature level 2.
  *
- * @param hasBegun for a stream that starts after tables, whether their first load has ended
+ * @param hasBegun for a stream that starts after tables, whether their first load has ended. It is also false for a table in event time
+ *     that an import has added to an export
  * @param loadStartMillis for a stage that such a stream waits for, when that load began. Earlier events are a backfill
  * @param retention for a stage that takes tombstones
  * @param acceptedGaps for such a stage, those that an operator has said to pass
