@@ -20,7 +20,8 @@ import java.nio.ByteOrder;
  * </pre>
  *
  * <p>A table's rows follow the last row's length of the bytes before it, and equal those but where the mask has a bit. Adjacent bits make a column of 8, 4, 2
- * or 1 bytes, the widest first, which has those bytes of each row. See journal/decisions/cost-of-a-scan.md.
+ * or 1 bytes, the widest first, which has those bytes of each row. If the row length has its high bit set, the mask's first byte instead goes up by one in each row.
+ * See journal/decisions/cost-of-a-scan.md.
  */
 final class DenseBlock {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -29,6 +30,8 @@ final class DenseBlock {
             MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
 
     private static final int MAX_ROW_BYTES = Long.SIZE;
+
+    private static final int COUNTS = 0x80;
 
     /** A smaller table would save little, and be slow to read. */
     private static final int MIN_ROWS = 8;
@@ -97,8 +100,10 @@ final class DenseBlock {
         int rows = (end - start) / rowBytes;
         long mask = changingBytes(first, end, rowBytes);
         addPlainUntil(start);
-        out.writeByte(rowBytes).writeVarLong(rows).writeVarLong(mask).reserve(rows * Long.bitCount(mask));
-        for (; mask != 0; mask = withoutFirstColumn(mask)) {
+        boolean counts = goesUpByOne(first + Long.numberOfTrailingZeros(mask), rowBytes, rows);
+        out.writeByte(counts ? COUNTS | rowBytes : rowBytes).writeVarLong(rows).writeVarLong(mask);
+        out.reserve(rows * Long.bitCount(mask));
+        for (mask = counts ? mask & (mask - 1) : mask; mask != 0; mask = withoutFirstColumn(mask)) {
             int width = widthOfFirstColumn(mask);
             int column = start + Long.numberOfTrailingZeros(mask);
             copyColumn(content, column, rowBytes, out.array(), out.size(), width, width, rows);
@@ -122,6 +127,16 @@ final class DenseBlock {
         return mask;
     }
 
+    /** The last byte of a name does so in a list, and in a history with no gaps. */
+    private boolean goesUpByOne(int first, int rowBytes, int rows) {
+        for (int row = 1, at = first + rowBytes; row <= rows; row++, at += rowBytes) {
+            if (content[at] != (byte) (content[first] + row)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private void addPlainUntil(int end) {
         out.writeVarLong(end - (long) writtenUntil).write(content, writtenUntil, end - writtenUntil);
     }
@@ -136,10 +151,11 @@ final class DenseBlock {
     }
 
     private static int readTable(ByteReader in, byte[] content, int start, int limit) {
-        int rowBytes = in.readByte();
+        int head = in.readByte();
+        int rowBytes = head & ~COUNTS;
         int rows = in.readVarInt();
         long mask = in.readVarLong();
-        if (rowBytes == 0
+        if (mask == 0
                 || rowBytes > start
                 || rowBytes < Long.SIZE - Long.numberOfLeadingZeros(mask)
                 || (long) rows * rowBytes > limit - start) {
@@ -152,12 +168,23 @@ final class DenseBlock {
             System.arraycopy(content, first, content, at, length);
             at += length;
         }
+        if (head >= COUNTS) {
+            countUp(content, first + Long.numberOfTrailingZeros(mask), rowBytes, rows);
+            mask &= mask - 1;
+        }
         for (; mask != 0; mask = withoutFirstColumn(mask)) {
             int width = widthOfFirstColumn(mask);
             int column = start + Long.numberOfTrailingZeros(mask);
             copyColumn(in.array(), in.skip(rows * width), width, content, column, rowBytes, width, rows);
         }
         return end;
+    }
+
+    private static void countUp(byte[] content, int first, int rowBytes, int rows) {
+        int number = content[first];
+        for (int row = 0, at = first + rowBytes; row < rows; row++, at += rowBytes) {
+            content[at] = (byte) ++number;
+        }
     }
 
     private static int widthOfFirstColumn(long mask) {

@@ -22,6 +22,7 @@ final class KeyScan extends CellSource {
     private int readBytes;
     private byte[] frontier = CellNames.LAST;
     private boolean mayHoldKey;
+    private boolean hasRead;
 
     KeyScan(SstReader reader, int age, Lookup lookup) throws IOException {
         this.reader = reader;
@@ -88,6 +89,11 @@ final class KeyScan extends CellSource {
             if (directory == null) {
                 return false;
             }
+            if (hasRead) {
+                // Linux would take a second read for the start of a stream, and read far ahead.
+                reader.announce(directory, blocksLeft, readBytes);
+            }
+            hasRead = true;
             fetched.addAll(reader.blocks(directory, blocksLeft, readBytes));
             blocksLeft = blocksLeft.skip(fetched.size());
             // Needing more means deletions or overwritten cells, and there may be many.

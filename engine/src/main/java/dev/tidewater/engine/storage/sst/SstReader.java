@@ -206,9 +206,11 @@ final class SstReader {
         return placeOf(segmentPosition, PrefixFilter.class);
     }
 
-    /** For what {@link #blocks} will soon be asked, of a layer that is on the disk. */
+    /** For what {@link #blocks} will soon be asked. That can wait for the disk, so the loop leaves it out. */
     void announce(BlockIndex directory, Parts parts, int wantedBytes) {
-        copies.announce(layer.run(), extentOf(directory, limit(directory, parts, wantedBytes)));
+        if (onLoop == null) {
+            copies.announce(layer.run(), extentOf(directory, limit(directory, parts, wantedBytes)));
+        }
     }
 
     private List<Block> findBlocks(BlockIndex directory, Parts batch, Extent extent) throws IOException {

@@ -69,6 +69,11 @@ final class NumberedEntries<V> {
         this.entries = entries;
     }
 
+    /** For a name that has a number at this place. */
+    static <V> Map.Entry<Long, V> entryOf(byte[] name, int keyStart, V value) {
+        return new Numbered<>((long) WORDS.get(name, keyStart) ^ Long.MIN_VALUE, value);
+    }
+
     /** Adds the cells that follow the one on which a reader stands, which must be the last entry. */
     void addFollowing(CellReader cell) {
         try {

@@ -32,7 +32,7 @@ final class ReadAhead {
     private static final int LOADS_PER_BURST = 64;
 
     /** Where a key's last load ended, and how many it has made since another key last took its slot. */
-    private record Walk(int hash, int untilHash, int aheadBytes, boolean cached, int loads) {}
+    private record Walk(int hash, int untilHash, int aheadBytes, boolean wasLarge, boolean cached, int loads) {}
 
     private final Walk[] walks = new Walk[SLOTS];
     private final int[] scannedLately = new int[SLOTS];
@@ -59,8 +59,10 @@ final class ReadAhead {
     boolean onLoaded(int hash, PageQuery query, Page last, int bytes, boolean isCacheFull) {
         int slot = slotOf(hash);
         boolean cached = true;
-        if (query.wantedBytes() > LARGE_SCAN_BYTES && bytes > LARGE_SCAN_BYTES + query.aheadBytes()) {
-            boolean isSameScan = continues(hash, query);
+        boolean isLarge = query.wantedBytes() > LARGE_SCAN_BYTES && bytes > LARGE_SCAN_BYTES + query.aheadBytes();
+        if (isLarge) {
+            // A lazy scan begins with small loads. That they were kept earns the rest no place in a full cache.
+            boolean isSameScan = continues(hash, query) && (walks[slot].wasLarge() || !isCacheFull);
             int earlierScans = scannedLately[slot] == hash + 1 ? scans[slot] : 0;
             cached =
                     isSameScan ? walks[slot].cached() : earlierScans >= (isCacheFull ? SCANS_TO_ENTER_A_FULL_CACHE : 1);
@@ -68,7 +70,7 @@ final class ReadAhead {
             scans[slot] = (byte) Math.clamp(earlierScans + (isSameScan ? 0L : 1L), 1, SCANS_TO_ENTER_A_FULL_CACHE);
         }
         int loads = (loadsOf(hash) + 1) % LOADS_PER_BURST;
-        walks[slot] = new Walk(hash, Arrays.hashCode(last.until()), query.aheadBytes(), cached, loads);
+        walks[slot] = new Walk(hash, Arrays.hashCode(last.until()), query.aheadBytes(), isLarge, cached, loads);
         return cached;
     }
 

@@ -6,6 +6,7 @@ import dev.tidewater.api.MapState;
 import dev.tidewater.api.Scan;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.engine.worker.state.StoredBytes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,7 +62,7 @@ record StoredMap<K, V>(StateAccess access, byte[] start, Codec<K> keyCodec, Code
             @Nullable K from, @Nullable K until, boolean descending, Function<Map.Entry<K, V>, T> item) {
         CellCursor cursor = access.cursor(lowerBound(from), upperBound(until), descending, false);
         return new Iterator<>() {
-            private byte @Nullable [] lastName;
+            private final ByteWriter lastName = new ByteWriter(0);
             private boolean hasLooked;
             private boolean hasNext;
 
@@ -69,7 +70,7 @@ record StoredMap<K, V>(StateAccess access, byte[] start, Codec<K> keyCodec, Code
             public boolean hasNext() {
                 access.requireItsThread();
                 if (cursor.isOutOfDate()) {
-                    cursor.restartAfter(lastName);
+                    cursor.restartAfter(lastName.size() == 0 ? null : lastName.toArray());
                     hasLooked = false;
                 }
                 if (!hasLooked) {
@@ -85,7 +86,8 @@ record StoredMap<K, V>(StateAccess access, byte[] start, Codec<K> keyCodec, Code
                     throw new NoSuchElementException();
                 }
                 hasLooked = false;
-                lastName = Arrays.copyOf(cursor.name, cursor.nameLength);
+                lastName.truncate(0);
+                lastName.write(cursor.name, 0, cursor.nameLength);
                 return item.apply(entryAt(cursor));
             }
         };
@@ -133,7 +135,12 @@ record StoredMap<K, V>(StateAccess access, byte[] start, Codec<K> keyCodec, Code
         return bytes;
     }
 
+    @SuppressWarnings("unchecked") // Then K is Long.
     private Map.Entry<K, V> entryAt(CellCursor cell) {
+        if (keyCodec == Codecs.LONG && cell.nameLength == start.length + Long.BYTES) {
+            V value = StoredBytes.decode(valueCodec, cell.value, cell.valueStart, cell.valueLength);
+            return (Map.Entry<K, V>) NumberedEntries.entryOf(cell.name, start.length, value);
+        }
         return Map.entry(
                 StoredBytes.decode(keyCodec, cell.name, start.length, cell.nameLength - start.length),
                 StoredBytes.decode(valueCodec, cell.value, cell.valueStart, cell.valueLength));

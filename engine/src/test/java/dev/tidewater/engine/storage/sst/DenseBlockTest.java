@@ -86,7 +86,7 @@ class DenseBlockTest {
                 .array();
 
         assertThat(bytesPerCell(values, false)).isBetween(20.0, 21.0);
-        assertThat(bytesPerCell(values, true)).isBetween(11.0, 12.0);
+        assertThat(bytesPerCell(values, true)).isBetween(10.0, 11.0);
     }
 
     @Test

@@ -372,6 +372,18 @@ class RangeCacheTest {
     }
 
     @Test
+    void aLongLazyScanLeavesAFullCacheLittle() {
+        answersInFull = true;
+        storeEntries(0, 20_000);
+        call(1, state -> set(state, "x".repeat(16_000)));
+        long keptBytes = cache.loadedBytes();
+
+        assertThat(this.<Long>call(0, state -> state.state(MAP).scan().stream().count())).isEqualTo(20_000);
+
+        assertThat(cache.loadedBytes() - keptBytes).isLessThan(16_000);
+    }
+
+    @Test
     void aScanThatIsRepeatedSoonIsCached() {
         answersInFull = true;
         storeEntries(0, 700);
