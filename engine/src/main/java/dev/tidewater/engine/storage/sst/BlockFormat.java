@@ -85,34 +85,29 @@ final class BlockFormat {
         ByteReader in = new ByteReader(bytes, offset, length - Integer.BYTES);
         return switch (in.readByte()) {
             case PLAIN -> new Block(bytes, in.position(), in.remaining());
-            case LZ4 -> decompress(in, position);
-            case DENSE -> {
-                int contentLength = readContentLength(in, position);
-                yield new Block(bytes, in.position(), in.remaining(), contentLength);
-            }
+            case LZ4 -> compressed(in, BlockFormat::decompress, position);
+            case DENSE -> compressed(in, DenseBlock::read, position);
             default -> throw new MalformedException("the block at " + position + " is of an unknown kind");
         };
     }
 
-    private static int readContentLength(ByteReader in, long position) {
+    private static Block compressed(ByteReader in, Block.Expander expander, long position) {
         int length = in.readVarInt();
         if (length > (long) in.remaining() * MAX_RATIO) {
             throw new MalformedException("the block at " + position + " cannot hold " + length + " bytes");
         }
-        return length;
+        return new Block(in.array(), in.position(), in.remaining(), expander, length);
     }
 
-    private static Block decompress(ByteReader in, long position) {
-        int length = readContentLength(in, position);
-        byte[] content = new byte[length];
+    private static void decompress(ByteReader in, byte[] content, int length) {
         try {
-            if (CODEC.safeDecompressor().decompress(in.array(), in.position(), in.remaining(), content, 0) != length) {
-                throw new MalformedException("the block at " + position + " holds less than it says");
+            if (CODEC.safeDecompressor().decompress(in.array(), in.position(), in.remaining(), content, 0, length)
+                    != length) {
+                throw new MalformedException("a compressed block holds less than it says");
             }
         } catch (LZ4Exception | IndexOutOfBoundsException e) {
-            throw new MalformedException("the block at " + position + " is not LZ4: " + e.getMessage());
+            throw new MalformedException("a block is not LZ4: " + e.getMessage());
         }
-        return new Block(content, 0, length);
     }
 
     static int checksum(String id, long position, byte[] bytes, int offset, int length) {

@@ -271,7 +271,9 @@ final class SstReader {
         for (int part = batch.from(); part < batch.until(); part++) {
             long position = directory.position(part);
             int length = (int) (directory.position(part + 1) - position);
-            blocks.add(BlockFormat.read(bytes, offset, length, layer.run().id(), position));
+            Block block = BlockFormat.read(bytes, offset, length, layer.run().id(), position);
+            // A lookup's one block serves its neighbours too. A scan's blocks could fill the heap.
+            blocks.add(length == bytes.length ? block.expanded() : block);
             offset += length;
         }
         return blocks;

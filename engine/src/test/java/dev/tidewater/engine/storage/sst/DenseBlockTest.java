@@ -76,6 +76,9 @@ class DenseBlockTest {
         DenseBlock.read(new ByteReader(stored), content, content.length);
 
         assertThat(content).isEqualTo(groups);
+        assertThat(HexFormat.of().formatHex(denseOf(groups)))
+                .isEqualTo("1e2a4878dc016b5f00066d0000000000060700000009050101060701ff0209" + "8908e401"
+                        + "02fe03fd04fc05fb06fa07f908f809f7" + "0406080a0c0e1012" + "00");
     }
 
     @Test

@@ -272,6 +272,27 @@ class SstFilesTest {
     }
 
     @Test
+    void aScanHoldsTheBlocksOfSuchNamesAsTheyLieInTheFile() throws IOException {
+        NavigableMap<byte[], byte[]> cells = Cells.none();
+        for (int last = 0; last < 200; last++) {
+            byte[] name = Arrays.copyOf(Cells.name("slots", 1), 20_000);
+            name[name.length - 1] = (byte) last;
+            cells.put(name, new byte[1]);
+        }
+        SstView layer = fold("long", List.of(Cells.group("key", cells)));
+        SstReader reader = files.readersOf(List.of(layer), false).getFirst();
+        BlockIndex directory = reader.index(reader.root(), 0).blocks();
+
+        List<Block> batch = reader.uncachedBlocks(directory, directory.partsOf(Slice.ALL), 256 << 10);
+
+        assertThat(batch).hasSize(200);
+        assertThat(batch.stream().mapToLong(Block::heldBytes).sum())
+                .isLessThan(layer.run().size());
+        assertThat(Cells.describe(files.read(List.of(layer), Cells.restOfState("key", cells.firstKey(), 1 << 30))))
+                .isEqualTo(Cells.describe(cells));
+    }
+
+    @Test
     void anUnknownKeyHasNothing() throws IOException {
         List<SstView> layers = List.of(foldAllKeys("heads", "head", 1));
         assertThat(files.read(layers, Cells.point("unknown", Cells.name("head", 0))))

@@ -378,7 +378,8 @@ class RangeCacheTest {
         call(1, state -> set(state, "x".repeat(16_000)));
         long keptBytes = cache.loadedBytes();
 
-        assertThat(this.<Long>call(0, state -> state.state(MAP).scan().stream().count())).isEqualTo(20_000);
+        assertThat(this.<Long>call(0, state -> state.state(MAP).scan().stream().count()))
+                .isEqualTo(20_000);
 
         assertThat(cache.loadedBytes() - keptBytes).isLessThan(16_000);
     }
