@@ -25,6 +25,12 @@ final class SstFlush {
     /** An open group takes ten times the memory of a small one's bytes, and a hot key can have millions. */
     static final int MAX_OPEN_GROUPS = 4096;
 
+    /** Each open group also has a copy of its longest name. */
+    private static final int MAX_OPEN_NAME_BYTES = 4 << 20;
+
+    /** So few may be open whatever their names are. */
+    private static final int FEW_GROUPS = 32;
+
     /** Enough for a hash and two lengths. */
     private static final int GROUP_HEADER_BYTES = 16;
 
@@ -88,8 +94,22 @@ final class SstFlush {
             while (next < count && high(order[next]) == high(order[first])) {
                 next++;
             }
-            forEachKey(next - first <= MAX_OPEN_GROUPS ? open(first, next) : condense(first, next), visit);
+            int mostOpen = next - first <= FEW_GROUPS ? FEW_GROUPS : mostOpenOf(first, next);
+            forEachKey(next - first <= mostOpen ? open(first, next) : condense(first, next, mostOpen), visit);
         }
+    }
+
+    private int mostOpenOf(int from, int until) {
+        Groups group = new Groups();
+        CellReader cell = new CellReader();
+        int longestName = MAX_OPEN_NAME_BYTES / MAX_OPEN_GROUPS;
+        for (int next = from; next < until; next++) {
+            moveTo((int) order[next], group);
+            for (cell.reset(group); group.cellsLength() > longestName && cell.next(); ) {
+                longestName = Math.max(longestName, cell.nameLength());
+            }
+        }
+        return Math.max(FEW_GROUPS, MAX_OPEN_NAME_BYTES / longestName);
     }
 
     /** A key mostly writes the same cells again and again, and then its last group needs no merge with the others. */
@@ -103,12 +123,12 @@ final class SstFlush {
     }
 
     /** Merges each stretch of one hash's groups into one group for each key, which has the stretch's age. */
-    private List<OneGroup> condense(int from, int until) throws IOException {
+    private List<OneGroup> condense(int from, int until, int mostOpen) throws IOException {
         List<OneGroup> condensed = new ArrayList<>();
         CellMerge merge = new CellMerge();
         CellWriter cells = new CellWriter();
-        for (int first = from; first < until; first += MAX_OPEN_GROUPS) {
-            forEachKey(open(first, Math.min(until, first + MAX_OPEN_GROUPS)), (_, groups) -> {
+        for (int first = from; first < until; first += mostOpen) {
+            forEachKey(open(first, Math.min(until, first + mostOpen)), (_, groups) -> {
                 OneGroup any = groups.getFirst();
                 mergeInto(cells, merge, groups);
                 byte[] key = Arrays.copyOfRange(
@@ -166,10 +186,14 @@ final class SstFlush {
             sources.add(new OneGroup());
         }
         OneGroup source = sources.get(slot);
+        moveTo(number, source.group);
+        source.age = count - number;
+    }
+
+    private void moveTo(int number, Groups cursor) {
         byte[] section = sections.get(high(places[number]));
         int offset = (int) places[number];
-        source.group.reset(section, offset, section.length - offset).next();
-        source.age = count - number;
+        cursor.reset(section, offset, section.length - offset).next();
     }
 
     /** Nearly always one key, but hashes do collide. */

@@ -14,6 +14,7 @@ import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +46,25 @@ class HotKeyFoldTest {
 
         assertThat(entriesOf("hot", List.of(layer))).hasSize(100);
         assertThat(allocated).isLessThan(100L << 20);
+    }
+
+    @Test
+    void manyUpdatesWithLongNamesDoNotEachGetACopyOfTheirName() throws IOException {
+        ByteWriter section = new ByteWriter(1 << 20);
+        for (int update = 0; update < 10; update++) {
+            NavigableMap<byte[], byte[]> cells = Cells.none();
+            cells.put(Cells.name("first", 0), new byte[1]);
+            cells.put(Arrays.copyOf(Cells.name("map", update), 50_000), new byte[1]);
+            section.write(Cells.group("hot", cells));
+        }
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+        long before = threads.getCurrentThreadAllocatedBytes();
+        SstView layer = fold("run", Collections.nCopies(100, section.toArray()));
+        long allocated = threads.getCurrentThreadAllocatedBytes() - before;
+
+        assertThat(entriesOf("hot", List.of(layer))).hasSize(10);
+        assertThat(allocated).isLessThan(50L << 20);
     }
 
     @ParameterizedTest
