@@ -13,6 +13,7 @@ import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.engine.KnownBug;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
@@ -70,15 +72,16 @@ class GapsInTheTicksTest {
             job.cluster.kafka().grow(INPUT, 2);
             job.rounds(20, both);
         });
+        // No round follows the last before the stop at once, so its reminders are fired late.
         List<Priced> later = job.priced(isInTheStop ? 41 : 81).stream()
-                .filter(result -> result.dueMillis() > stoppedMillis && result.isLater())
+                .filter(result -> result.dueMillis() > stoppedMillis + 1_000 && result.isLater())
                 .toList();
 
-        KnownBug.expectFailure("AU1b", LATER, () -> assertNone(later));
+        assertNone(later);
     }
 
     /** A round's event fires the reminder of the round before. */
-    private record Reminding() implements ProcessFunction<String, String, String> {
+    record Reminding() implements ProcessFunction<String, String, String> {
         @Override
         public void process(String key, String value, Context context, Consumer<String> out) {
             context.timers().set(Timer.inEventTime(context.timestampMillis() + 900));
@@ -218,8 +221,51 @@ class GapsInTheTicksTest {
         assertNone(wrong);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"rules", ROWS})
+    void alsoIfItReadsThatBeforeAKeyBy(String topic) {
+        BroadcastTable<String, String> added =
+                topic.equals(ROWS) ? StagedLookups.PRICES : new BroadcastTable<>(topic, TEXT, TEXT);
+
+        List<Priced> wrong = eventsAfterARestore(
+                remindingBehindAKeyBy(events -> events),
+                remindingBehindAKeyBy(events -> events.join(added, _ -> "rule", (event, _) -> event)),
+                12);
+
+        // The backlog's first event fires a reminder of some rounds before.
+        assertNone(wrong.stream().skip(1).toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoIfItsLookupHasMovedAcrossAKeyBy(boolean wasBefore) {
+        assertNone(eventsAfterARestore(pricingAtAKeyBy(wasBefore), pricingAtAKeyBy(!wasBefore), 13));
+    }
+
+    private static Job pricingAtAKeyBy(boolean isBefore) {
+        UnaryOperator<Flow<String, String>> priced = events -> events.join(
+                StagedLookups.PRICES, _ -> StagedLookups.PRICE, (event, price) -> event + " " + price.orElse("0"));
+        UnaryOperator<Flow<String, String>> sent =
+                events -> events.keyBy(_ -> "all", TEXT, TEXT).reduce("last", (_, event) -> event);
+        Pipeline pipeline = new Pipeline();
+        (isBefore ? priced.andThen(sent) : sent.andThen(priced))
+                .apply(StagedLookups.events(pipeline))
+                .to(RESULTS, _ -> "key");
+        return pipeline.job();
+    }
+
+    private static Job remindingBehindAKeyBy(UnaryOperator<Flow<String, String>> before) {
+        return StagedLookups.pricing(pipeline -> before.apply(StagedLookups.timedEvents(pipeline))
+                .keyBy(_ -> "all", TEXT, TEXT)
+                .process("reminder", new Reminding()));
+    }
+
     private static List<Priced> eventsAfterARestoreWith(Job next) {
-        StagedLookups job = new StagedLookups(StagedLookups.pricingEvents());
+        return eventsAfterARestore(StagedLookups.pricingEvents(), next, 13);
+    }
+
+    private static List<Priced> eventsAfterARestore(Job first, Job next, int results) {
+        StagedLookups job = new StagedLookups(first);
         job.cluster.kafka().grow("rules", 1);
         job.start();
         SavepointId saved = job.saveAndLoseTheJob();
@@ -231,7 +277,7 @@ class GapsInTheTicksTest {
                 new Origin(saved, JobSchema.of(next, List.of()), false, Assertions::fail).allowingRepeats());
         job.rescaleToOne();
         job.pass(30);
-        return job.mispriced(13);
+        return job.mispriced(results);
     }
 
     private static List<Priced> windowsAfterAStopOf(Function<Cluster, List<Machine>> stopped) {

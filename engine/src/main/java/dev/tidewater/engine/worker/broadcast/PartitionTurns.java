@@ -196,6 +196,13 @@ final class PartitionTurns implements ReadListener {
         return run == null ? Turn.NONE : run.getValue();
     }
 
+    /** Where the records end that share the turn of one which has been found. In a gap that can be before the end of its window. */
+    long endOfTurnAt(long offset, long windowEnd) {
+        long end = advanceThrough(windowEnd - 1) ? windowEnd : Math.min(windowEnd, foundUntil);
+        Long next = turns.higherKey(offset);
+        return next == null ? end : Math.min(end, next);
+    }
+
     /** No record from the position on has a turn that is due earlier. */
     long dueMillis() {
         return turnAt(Math.min(queue.position(), foundUntil - 1)).dueMillis();
@@ -245,7 +252,7 @@ final class PartitionTurns implements ReadListener {
             case Read read -> {
                 if (isNew || !WindowCuts.isExact(ready)) {
                     boolean isPassed = read.offset() < queue.position();
-                    take(read, cuts.turnOf(ready, windowNanos, read.records, read.next, isPassed));
+                    take(read, turnOf(read, ready, isPassed));
                 }
                 if (schedule != null) {
                     schedule.onRecord(ready.byMillis());
@@ -284,6 +291,18 @@ final class PartitionTurns implements ReadListener {
         }
         ready = cuts.withEveryTable(found, windowNanos);
         return true;
+    }
+
+    /**
+     * Steps and due times never fall again, so a straggler's turn at the end of a gap would be that of all the records behind it. It takes its
+     * place in the partition's order instead, unless the timers that it fires need that turn.
+     */
+    private Turn turnOf(Read read, RecordWindow whole, boolean isPassed) {
+        if (cuts.isStraggler(whole, read.records, read.next)
+                && (read.befores == null || !read.befores.isRaisedBy(read.next))) {
+            return cuts.earliestTurnIn(whole, windowNanos).seeingAtLeast(running.cut());
+        }
+        return cuts.turnOf(whole, windowNanos, read.records, read.next, isPassed);
     }
 
     private void take(Read read, Turn own) {

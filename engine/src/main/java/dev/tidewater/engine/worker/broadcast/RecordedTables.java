@@ -9,7 +9,6 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
@@ -21,6 +20,7 @@ final class RecordedTables {
     private final List<TableCopy<?, ?>> copies;
     private final TimeOfDay clock;
     private final BooleanSupplier isByTable;
+    private final boolean sendsToLookups;
     private final Set<TableCopy<?, ?>> begun = new LinkedHashSet<>();
     private boolean areChecked;
     private boolean hasBegun;
@@ -33,15 +33,18 @@ final class RecordedTables {
 
     /**
      * @param isByTable whether the job's feature level lets each table begin at a time of its own
+     * @param sendsToLookups whether a later stage reads tables too. The range's beginning then counts for those, whatever becomes of its own
      * @param createdMillis when the job was created, if the range has read nothing since; otherwise 0
      */
     RecordedTables(
             List<TableCopy<?, ?>> copies,
             TimeOfDay clock,
             BooleanSupplier isByTable,
+            boolean sendsToLookups,
             Optional<BroadcastPast> inherited,
             long createdMillis) {
         this.isByTable = isByTable;
+        this.sendsToLookups = sendsToLookups;
         this.createdMillis = inherited.isEmpty() ? createdMillis : 0;
         List<Table> known = inherited.map(BroadcastPast::tables).orElse(List.of());
         this.copies = copies;
@@ -76,10 +79,15 @@ final class RecordedTables {
         if (hasBegun && !isMended) {
             return true;
         }
+        boolean keepsItsBeginning = sendsToLookups && sinceMillis > 0;
         if (isByTable.getAsBoolean()
-                && copies.stream().anyMatch(copy -> continued(copy).isPresent())) {
+                && (keepsItsBeginning
+                        || copies.stream().anyMatch(copy -> continued(copy).isPresent()))) {
             tables = copies.stream().map(this::beginIfNew).toList();
-            sinceMillis = tables.stream().mapToLong(this::sinceMillisOf).min().orElseThrow();
+            if (!keepsItsBeginning) {
+                sinceMillis =
+                        tables.stream().mapToLong(this::sinceMillisOf).min().orElseThrow();
+            }
         } else {
             beginAll();
         }
@@ -181,20 +189,7 @@ final class RecordedTables {
 
     /** The most by which the timestamps of any of the tables run ahead. */
     long aheadMillis() {
-        long most = 0;
-        for (TableCopy<?, ?> copy : copies) {
-            most = Math.max(most, copy.aheadMillis());
-        }
-        return most;
-    }
-
-    /** The longest {@link LeastDelay} among the tables whose changes this worker has seen arrive. */
-    OptionalLong delayMillis() {
-        long longest = Long.MIN_VALUE;
-        for (TableCopy<?, ?> copy : copies) {
-            longest = Math.max(longest, copy.leastDelayMillis().orElse(Long.MIN_VALUE));
-        }
-        return longest == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(longest);
+        return TableCopy.aheadMillisOf(copies);
     }
 
     /** Every change so far had been made by this time. */

@@ -99,6 +99,9 @@ public final class JobCall<K, V>
         public Loaded await(PageQuery query) {
             if (peeks) {
                 parking.giveUp(new Outcome.Missed(query));
+            } else if (restarts.mayFollow(access.bytesRead()) && parking.isCheaperToRepeat()) {
+                restarts.await(earlierWrites != null);
+                parking.giveUp(new Outcome.Missed(query));
             }
             parking.await(new Outcome.Missed(query));
             Loaded pages = loaded;
@@ -150,6 +153,7 @@ public final class JobCall<K, V>
     private final ServiceReplies replies = new ServiceReplies();
     private final MetricChanges metrics = new MetricChanges();
 
+    private final CallRestarts restarts = new CallRestarts();
     private Loaded loaded = Loaded.NONE;
     private boolean pinning;
     private boolean peeks;
@@ -219,7 +223,8 @@ public final class JobCall<K, V>
                 () -> joins.nameInMarks(partition),
                 offset -> versionLoads != null
                         && offset < versionLoads.historyEndOf(partition)
-                        && features.has(Feature.ERASED_HISTORY));
+                        && features.has(Feature.ERASED_HISTORY),
+                () -> versionLoads != null && versionLoads.endOf(partition) != VersionLoads.NONE);
         this.layout = layout;
         this.latestLayout = joins::layout;
         this.clock = clock;
@@ -335,11 +340,17 @@ public final class JobCall<K, V>
         return parking.resume();
     }
 
+    /** Whether a call that has missed can use pages that the cache does not keep. */
+    public boolean takesLoadedPages() {
+        return isParked() || restarts.takesPages();
+    }
+
     public void onLoaded(PageQuery query, Loaded pages) {
-        loaded = isParked() ? pages : Loaded.NONE;
-        if (!isParked() && !peeks) {
+        loaded = takesLoadedPages() ? pages : Loaded.NONE;
+        if (!isParked() && !peeks && !restarts.isAwaited()) {
             pins.removeLimit();
         }
+        restarts.endWait();
         pins.add(Objects.requireNonNull(key), query);
     }
 
@@ -375,7 +386,7 @@ public final class JobCall<K, V>
 
     /** About how much memory it takes while it waits or is done. */
     public long heldBytes() {
-        long read = isParked() ? access.bytesRead() + loaded.bytes() : 0;
+        long read = (isParked() ? access.bytesRead() : 0) + loaded.bytes();
         return read + pins.bytes() + access.writes().bytes() + emissions.bytes() + replies.bytes();
     }
 
@@ -388,6 +399,7 @@ public final class JobCall<K, V>
     public void abandon() {
         parking.abandon();
         replies.clear();
+        restarts.endWait();
         loaded = Loaded.NONE;
     }
 
@@ -395,6 +407,7 @@ public final class JobCall<K, V>
     public void clear() {
         abandon();
         pins.release();
+        restarts.clear();
         pinning = false;
         peeks = false;
         earlierWrites = null;
@@ -701,6 +714,10 @@ public final class JobCall<K, V>
         access.begin(ofKey, pinning ? pins : null, keyIsHot);
         if (earlierWrites != null) {
             access.beginOver(earlierWrites);
+        }
+        if (loaded != Loaded.NONE) {
+            access.beginWith(loaded);
+            loaded = Loaded.NONE;
         }
         if (timers.isUnwinding() && timer == null) {
             var _ = watermarkOfSource().millis();
