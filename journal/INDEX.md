@@ -859,7 +859,7 @@
 - [TF4. After three growths, `copy-unread --key-order partitions` still reordered the events of a few keys](bugs/bug-TF4-three-growths-and-few-keys.md)
 - [TF5. A missing primitive could be read as 0 if its class had a setter or a creator](bugs/bug-TF5-missing-primitive-beside-a-setter.md)
 - [TF6. An export could not be imported if one stage had abandoned a name that another keeps](bugs/bug-TF6-import-with-a-shared-abandoned-name.md)
-- [TF6b. A merge of long map keys with a shared prefix exhausts the heap](bugs/bug-TF6b-a-merge-expands-a-whole-batch.md)
+- [TF6b. Long map keys with a shared prefix exhaust the heap in a merge or a flush](bugs/bug-TF6b-a-merge-expands-a-whole-batch.md)
 - [TF7. A job from an imported export adopted a grown output unasked](bugs/bug-TF7-import-adopts-a-grown-output.md)
 - [TG1. A null in JSON state came back as its field's default](bugs/bug-TG1-null-that-came-back-as-a-default.md)
 - [TG1b. An added erasure still wipes keys that were deleted and created again](bugs/bug-TG1b-an-added-erasure-wipes-a-key-that-came-back.md)
