@@ -206,9 +206,11 @@ final class SstReader {
         return placeOf(segmentPosition, PrefixFilter.class);
     }
 
-    /** For what {@link #blocks} will soon be asked, of a layer that is on the disk. */
+    /** For what {@link #blocks} will soon be asked. That can wait for the disk, so the loop leaves it out. */
     void announce(BlockIndex directory, Parts parts, int wantedBytes) {
-        copies.announce(layer.run(), extentOf(directory, limit(directory, parts, wantedBytes)));
+        if (onLoop == null) {
+            copies.announce(layer.run(), extentOf(directory, limit(directory, parts, wantedBytes)));
+        }
     }
 
     private List<Block> findBlocks(BlockIndex directory, Parts batch, Extent extent) throws IOException {
@@ -269,7 +271,9 @@ final class SstReader {
         for (int part = batch.from(); part < batch.until(); part++) {
             long position = directory.position(part);
             int length = (int) (directory.position(part + 1) - position);
-            blocks.add(BlockFormat.read(bytes, offset, length, layer.run().id(), position));
+            Block block = BlockFormat.read(bytes, offset, length, layer.run().id(), position);
+            // A lookup's one block serves its neighbours too. A scan's blocks could fill the heap.
+            blocks.add(length == bytes.length ? block.expanded() : block);
             offset += length;
         }
         return blocks;
