@@ -3,7 +3,7 @@
 **Fixed** from feature level 4. All clocks were right, and the job was healthy. It was what remained of [AU1](bug-AU1-windows-of-a-full-stop-get-later-rows.md).
 
 ## How it showed
-The check of twins found it as soon as it no longer excused timers in a gap: `TWINS` seeds 23, 27 and 75, which all had a growth. So had seed 22, by a disturbance.
+The check of twins found it as soon as it no longer excused timers in a gap: `TWINS` seeds 23, 27 and 75, which all had a growth. So had seed 22, by a disturbance. On real processes, 266 of 540 windows had later rows after a stop of 25 s, and with the fix none has.
 
 ## Cause
 A range of such an input reads several partitions. One partition's events ran ahead while the other held the watermark back, and a timer sees no less than its key's events have. That had two causes, and the first attempt (eb72ae808) failed because it mended only the first.
