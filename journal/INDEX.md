@@ -229,6 +229,7 @@
 - [Preparing release 0.3.0](runs/preparing-0.3.0.md)
 - [Every run of the check of the promises](runs/promise-checks.md)
 - [The release checks of 0.3](runs/release-checks-of-0.3.md)
+- [Second reading of the checks that changed after 00a6ff5ef](runs/second-reading-after-00a6ff5ef.md)
 - [Second reading of the tests that changed after 755f0dbef](runs/second-reading-after-755f0dbef.md)
 - [Second reading of twelve eased checks, and of the tests that changed after d566e0a1f](runs/second-reading-after-d566e0a1f.md)
 - [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md)
@@ -864,6 +865,7 @@
 - [TG1b. An added erasure still wipes keys that were deleted and created again](bugs/bug-TG1b-an-added-erasure-wipes-a-key-that-came-back.md)
 - [TG2. A job's own function for late events could change the row that a join got](bugs/bug-TG2-own-late-function-changed-the-row.md)
 - [TG2b. A lookup that moves to another stage gives its backlog the latest rows](bugs/bug-TG2b-a-moved-lookup-takes-its-backlog-for-a-backfill.md)
+- [TG2c. A lookup that moves to a running stage gives its backlog the latest rows](bugs/bug-TG2c-a-lookup-moves-to-a-running-stage.md)
 - [TG3. Late rows took a flow's branches in another order, and blocked a sound job](bugs/bug-TG3-late-rows-in-the-order-of-the-joins.md)
 - [TG3b, TG4b. A job that ends at a time loses the keys of a compacted topic](bugs/bug-TG3b-an-end-at-a-time-loses-compacted-keys.md)
 - [TG4. A number in a JSON input passed for a constant of an enum whose codes are letters](bugs/bug-TG4-number-for-an-enum-with-letters.md)

@@ -10,10 +10,12 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.verify.sim.cluster.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,21 +31,35 @@ class MovedLookupTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theBacklogOfTheChangeHasTheRowsOfItsOwnTime(boolean wasBehindAKeyBy) {
-        Job first = pricing(wasBehindAKeyBy ? 1 : 0);
+        int keyBys = wasBehindAKeyBy ? 1 : 0;
+
+        changeWithABacklog(pricingBehind(keyBys, keyBys), pricingBehind(2, 2));
+
+        assertThat(job.bills).containsExactlyInAnyOrderElementsOf(fares);
+    }
+
+    @Test
+    void alsoIfTheLookupMovesToAStageThatGoesOn() {
+        changeWithABacklog(pricingBehind(1, 1), pricingBehind(0, 2));
+
+        assertThat(job.bills).hasSameSizeAs(fares);
+        KnownBug.expectFailure(
+                "TG2c", "trip3 12", () -> assertThat(job.bills).containsExactlyInAnyOrderElementsOf(fares));
+    }
+
+    private void changeWithABacklog(Job first, Job next) {
         job = new StagedChange(first, first);
         job.cluster.pinFeatureLevel(4);
         job.start(2);
         job.world.timeline().runFor(10 * SECONDS);
         sendTrips(3);
-        job.offer(pricing(2), List.of(), InputStarts.NONE, List.of("new1", "new2"));
+        job.offer(next, List.of(), InputStarts.NONE, List.of("new1", "new2"));
         job.await("the change", job::hasChanged);
 
         job.cluster.workers().forEach(Machine::kill);
         sendTrips(10);
         job.cluster.workers().forEach(job.cluster::boot);
         job.await("the fares", () -> job.bills.size() >= fares.size());
-
-        assertThat(job.bills).containsExactlyInAnyOrderElementsOf(fares);
     }
 
     private void sendTrips(int count) {
@@ -57,14 +73,21 @@ class MovedLookupTest {
         }
     }
 
-    private static Job pricing(int keyBys) {
+    /** The lookup follows so many of the job's {@code keyBy}s. */
+    private static Job pricingBehind(int before, int keyBys) {
         Pipeline pipeline = new Pipeline();
         Flow<String, String> trips = pipeline.from(Job.reading(TRIPS, Codecs.STRING, Codecs.STRING));
-        for (int i = 0; i < keyBys; i++) {
-            trips = trips.keyBy(trip -> trip, Codecs.STRING, Codecs.STRING).reduce("last" + i, (_, trip) -> trip);
-        }
-        trips.join(RATES, _ -> "rate", (trip, rate) -> trip + " " + rate.orElse("none"))
-                .to(BILLS);
+        Flow<String, String> priced =
+                through(trips, 0, before).join(RATES, _ -> "rate", (trip, rate) -> trip + " " + rate.orElse("none"));
+        through(priced, before, keyBys).to(BILLS);
         return pipeline.job();
+    }
+
+    private static Flow<String, String> through(Flow<String, String> trips, int fromKeyBy, int untilKeyBy) {
+        Flow<String, String> sent = trips;
+        for (int i = fromKeyBy; i < untilKeyBy; i++) {
+            sent = sent.keyBy(trip -> trip, Codecs.STRING, Codecs.STRING).reduce("last" + i, (_, trip) -> trip);
+        }
+        return sent;
     }
 }

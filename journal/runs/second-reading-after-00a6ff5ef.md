@@ -1,0 +1,15 @@
+# Second reading of the checks that changed after 00a6ff5ef
+
+The reader is a model that wrote none of these. It judged them from their diffs and the code around them, and ran none.
+
+| check | the change | verdict |
+| --- | --- | --- |
+| `LedgerOracle.countAt` (c79ff68cd) | A read that names a moved event's partition is held to that partition's offsets. | Stricter. It used to count every moved event by the last offset at home. One hole is left: an answer that names a partition in which its key has no event passes if it shows just the events at home, so the name itself is not checked. |
+| `TimersAwaitEvidenceTest.theStatusNames…` (3c99d555c) | The expected failure of [SW1](../bugs/bug-SW1-a-commit-hides-an-earlier-stage.md) became an assertion, which lets a range in the middle wait for a commit. | As strict for the bug. The last range must name the earlier stage in all five looks, where one used to be enough. It is looser than the expected failure only for the range that has no timer. |
+| `DeduplicationTest.anUpgrade…` (343fdcae0) | It expects a refusal, where it expected that no repeat passes. | Accepted. The deleted ids are gone, so no answer is known for such a record. The cost is that the lateness cannot grow while that state is kept. |
+| `InputOutagesTest` (dc86350cc) | Elections moved to a class of their own, and one test is new. | As strict. Every earlier case keeps its numbers and its expected value. |
+
+## The argument in FJ1
+[Its page](../bugs/bug-FJ1-stamps-overrule-a-growth-in-a-gap.md) says that nothing parts a new producer whose clock is behind from a sound one beside a producer that has not heard of the growth. That holds for plain and idempotent producers. The two logs can be equal in every offset, timestamp, id and sequence number. An id shows at most when its producer began, and the time of the growth would not help either, since the old producer may write to the old partition after it.
+
+It does not hold for transactional producers. A broker stamps each commit marker, so those give an order that no sender's clock has a part in. The engine does not use them. So the case stays an open bug, and cannot be stated as a limit for all senders.
