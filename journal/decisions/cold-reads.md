@@ -1,5 +1,7 @@
 # Cold reads: herds, bills and bursts
 
+*[Local misses](local-misses.md) has since replaced both rules of the fourth finding.*
+
 ## The problem
 A herd at a quarter hour, a billing run and bursts of old readings each added seconds to p99 with no rescale at all. No move could meet its target on top of that.
 We profiled `bench moves` with the plain job, once [keys ahead](keys-ahead.md) was back. In each case the engine's thread was never idle, and ran for only half of each second.

@@ -22,6 +22,8 @@ final class BlockCache {
     /** What an entry's objects take besides their arrays' content. */
     private static final int ENTRY_OVERHEAD_BYTES = 200;
 
+    private static final int REFUSALS_PER_ADMISSION = 256;
+
     /** Names a block. The type is part of it, so that a malformed run cannot pass one kind of block off as another. */
     record Place<T>(String run, long position, Class<T> type) {
         @Override
@@ -61,6 +63,7 @@ final class BlockCache {
     private final Queue<Entry> oldestFirst = new ConcurrentLinkedQueue<>();
     private final Map<Place<?>, Flight> flights = new ConcurrentHashMap<>();
     private final AtomicLong heldBytes = new AtomicLong();
+    private final AtomicLong refusals = new AtomicLong();
 
     BlockCache(long limitBytes) {
         this(limitBytes, () -> 0);
@@ -131,8 +134,14 @@ final class BlockCache {
         }
     }
 
-    boolean hasRoomFor(long bytes) {
-        return bytes + ENTRY_OVERHEAD_BYTES <= freeBytes();
+    /**
+     * For an entry that is dear to make, and pays only after many uses. A full cache takes few of those, or they would push each other out unused.
+     * It does take some, or entries that nobody asks for any more would keep their room for good.
+     */
+    boolean admits(long bytes) {
+        long needed = bytes + ENTRY_OVERHEAD_BYTES;
+        return needed <= freeBytes()
+                || (needed <= limitBytes && refusals.incrementAndGet() % REFUSALS_PER_ADMISSION == 0);
     }
 
     long freeBytes() {

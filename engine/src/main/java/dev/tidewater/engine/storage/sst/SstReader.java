@@ -182,7 +182,7 @@ final class SstReader {
         return names.startOf(absent);
     }
 
-    /** Hears that it has been read in vain. A filter never pushes out another, since a segment's is large and fills slowly. */
+    /** Hears that it has been read in vain. */
     void learnLastBlocks() {
         if (lastDirectory == null || !PrefixFilter.isWorthLearning(lastBlocks.getFirst())) {
             return;
@@ -191,7 +191,7 @@ final class SstReader {
         PrefixFilter filter = prefixFilters.peek(place).orElse(null);
         if (filter == null) {
             long bytes = PrefixFilter.memoryBytes(lastDirectory);
-            if (!prefixFilters.hasRoomFor(bytes)) {
+            if (!prefixFilters.admits(bytes)) {
                 return;
             }
             filter = new PrefixFilter(lastDirectory);

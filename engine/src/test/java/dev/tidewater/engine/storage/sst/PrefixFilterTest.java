@@ -57,6 +57,22 @@ class PrefixFilterTest {
         assertThat(readsForAllKeys()).isGreaterThanOrEqualTo(layers.size() * KEYS);
     }
 
+    /** A read that is under way can leave a filter behind for a run that has just been deleted. */
+    @Test
+    void filtersOfRunsThatNobodyReadsGiveWay() throws IOException {
+        files = new SstFiles(disk, store, 1024, 200_000);
+        for (int generation = 0; generation < 5; generation++) {
+            layers.clear();
+            model.clear();
+            foldHistoryAndLateWrites();
+            for (int round = 0; round < 10; round++) {
+                var _ = readsForAllKeys();
+            }
+        }
+
+        assertThat(readsForAllKeys()).isLessThan(2 * KEYS);
+    }
+
     @Test
     void theLoopReadsNoneOfManyRunsIfTheOldestWouldMakeItWait() throws IOException {
         foldHistoryAndLateWrites();
