@@ -55,6 +55,9 @@ public final class RpcEndpoint implements Network.Listener {
     /** A smaller answer is packed in about the time that handing it to another thread would take. */
     private static final int LARGE_PIECE_BYTES = 32 << 10;
 
+    /** Merely to check and copy this much takes longer than that. Only replies may be overtaken while a task does so. */
+    private static final int HUGE_REPLY_BYTES = 320 << 10;
+
     private static final Duration BETWEEN_WARNINGS = Duration.ofSeconds(10);
 
     private record Pending(Address peer, Request request, Consumer<Result<Response>> then) {}
@@ -174,7 +177,14 @@ public final class RpcEndpoint implements Network.Listener {
 
     @Override
     public void onMessage(byte[] bytes) {
-        ifSound(() -> Message.FORMAT.decode(bytes)).ifPresent(this::unpack);
+        if (bytes.length >= HUGE_REPLY_BYTES && Message.FORMAT.beginsAs(Message.Reply.class, bytes)) {
+            perform(
+                    Optional.of(Tasks.Kind.LOCAL_WORK),
+                    () -> ifSound(() -> Message.FORMAT.decode(bytes)),
+                    message -> message.ifPresent(this::unpack));
+        } else {
+            ifSound(() -> Message.FORMAT.decode(bytes)).ifPresent(this::unpack);
+        }
     }
 
     private void unpack(Message packed) {

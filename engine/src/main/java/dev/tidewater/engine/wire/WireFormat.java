@@ -1,5 +1,6 @@
 package dev.tidewater.engine.wire;
 
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.zip.CRC32C;
@@ -85,6 +86,15 @@ public final class WireFormat<T> {
     public T decode(byte[] bytes, int offset, int length) {
         return decodeIfOurs(bytes, offset, length)
                 .orElseThrow(() -> new MalformedException("the checksum of a " + type.getSimpleName() + " is wrong"));
+    }
+
+    /** Whether bytes begin like one case of a sealed type, in this version. Nothing else of them is read or checked. */
+    public boolean beginsAs(Class<? extends T> leaf, byte[] bytes) {
+        byte[] start = new ByteWriter(Long.BYTES)
+                .writeByte(version)
+                .writeVarLong(leaf.getAnnotation(Case.class).value())
+                .toArray();
+        return Arrays.equals(start, 0, start.length, bytes, 0, Math.min(start.length, bytes.length));
     }
 
     /** Bytes that fail the checksum are a stranger's. Bytes that pass it and cannot be read are still an error. */

@@ -90,6 +90,27 @@ class RpcEndpointTest implements Network, Tasks {
         assertThat(received).containsExactly(PIECE);
     }
 
+    @Test
+    void aHugeReplyIsDecodedByATaskButAHugeCallKeepsItsPlace() throws IOException {
+        byte[] huge = new byte[700 << 10];
+        new Random(2).nextBytes(huge);
+        answerWith(new Response.Bytes(huge, Optional.empty()));
+        endpoint.call(
+                address(),
+                "job",
+                new Request.FetchBriefs(List.of(new Request.KeysOfEpoch(new Epoch(1), List.of(huge)))),
+                Response.Bytes.class,
+                Duration.ofSeconds(1),
+                result -> received.add(((Result.Ok<Response.Bytes>) result).value().bytes()));
+
+        tasks.remove().run();
+        assertThat(sentSizes).as("that task has packed the reply").hasSize(2);
+        assertThat(received).isEmpty();
+
+        tasks.remove().run();
+        assertThat(received).containsExactly(huge);
+    }
+
     private void answerWith(Response response) {
         endpoint.compressState(Optional.of(this));
         endpoint.handleWith(new RpcEndpoint.Handler() {

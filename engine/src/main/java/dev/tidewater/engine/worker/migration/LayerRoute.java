@@ -52,14 +52,12 @@ final class LayerRoute {
 
     /** Whether an earlier owner may have the layer, even one that is spared. */
     boolean hasHolder() {
-        return holders().findAny().isPresent();
+        return sources.newest(this::mayHold).isPresent();
     }
 
     /** Empty if the next piece is to come from the store. */
     Optional<Source> source() {
-        return holders()
-                .filter(source -> !(relief.isSpared(source.address()) && maySpare()))
-                .findFirst();
+        return sources.newest(source -> mayHold(source) && !(relief.isSpared(source.address()) && maySpare()));
     }
 
     /**
@@ -81,7 +79,7 @@ final class LayerRoute {
                 then.accept(answer.get().bytes());
                 return;
             }
-            if (sources.usable().anyMatch(source::equals)) {
+            if (sources.mayAsk(source)) {
                 passOver(source);
             }
             again.run();
@@ -115,9 +113,9 @@ final class LayerRoute {
         return throttle.maySpareSources() || isUrgent.getAsBoolean();
     }
 
-    private Stream<Source> holders() {
-        return sources.usable()
-                .filter(source -> source.range().slice().overlaps(layer.slice()))
-                .filter(source -> !lacking.contains(source.address()) && !isStoreOnly.getAsBoolean());
+    private boolean mayHold(Source source) {
+        return source.range().slice().overlaps(layer.slice())
+                && !lacking.contains(source.address())
+                && !isStoreOnly.getAsBoolean();
     }
 }

@@ -374,15 +374,17 @@ public final class MigrationThrottle {
     }
 
     private boolean mayJoinFlights(CopyRank rank) {
-        // A range asks for its briefs one piece after another. A lesser piece that slipped in between would hold up the
-        // next.
-        if (rank.compareTo(CopyRank.WORKING_SET) > 0
-                && flights.values().stream().anyMatch(flight -> flight.rank().equals(CopyRank.WORKING_SET))) {
-            return false;
+        long bytes = 0;
+        for (Flight flight : flights.values()) {
+            // A range asks for its briefs one piece after another. A lesser piece that slipped in between would hold up
+            // the next.
+            if (flight.rank().equals(CopyRank.WORKING_SET) && rank.compareTo(CopyRank.WORKING_SET) > 0) {
+                return false;
+            }
+            bytes += flight.bytes();
         }
         double dueBytesPerSecond =
                 rank.equals(CopyRank.WORKING_SET) ? bytesPerSecondOf(rank) : Math.min(bytesPerSecond(), pace.wanted());
-        long bytes = flights.values().stream().mapToLong(Flight::bytes).sum();
         return bytes < (long) MIN_PIECES_IN_FLIGHT * usualBytes()
                 || bytes < SECONDS_IN_FLIGHT * bytesPerSecond()
                 || bytes < SECONDS_IN_FLIGHT_AT_PACE * dueBytesPerSecond;

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.migration;
 
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Grant.Source;
@@ -65,6 +66,10 @@ final class PreviousOwners {
         return sources.stream().filter(this::isUsable);
     }
 
+    boolean mayAsk(Source source) {
+        return sources.contains(source) && isUsable(source);
+    }
+
     private boolean isUsable(Source source) {
         Long avoidedUntil = avoidedUntilNanos.get(source.epoch());
         return !doubted.contains(source.epoch())
@@ -74,6 +79,28 @@ final class PreviousOwners {
     /** Only the epochs just before this one have the very state that it started from. */
     Stream<Source> predecessors() {
         return usable().filter(source -> predecessors.contains(source.epoch()));
+    }
+
+    /** The next hash at which the keys of one of those begin or end, or {@link Integer#MAX_VALUE}. */
+    int predecessorsBoundAfter(int hash) {
+        int bound = Integer.MAX_VALUE;
+        for (Source source : sources) {
+            Slice slice = source.range().slice();
+            if (slice.until() > hash && predecessors.contains(source.epoch()) && isUsable(source)) {
+                bound = Math.min(bound, slice.from() > hash ? slice.from() : slice.until());
+            }
+        }
+        return bound;
+    }
+
+    /** Among the usable ones. It is asked for every piece of a file. */
+    Optional<Source> newest(Predicate<Source> suits) {
+        for (Source source : sources) {
+            if (suits.test(source) && isUsable(source)) {
+                return Optional.of(source);
+            }
+        }
+        return Optional.empty();
     }
 
     /** Among the usable ones. It is asked for every miss. */
@@ -98,7 +125,7 @@ final class PreviousOwners {
 
     /** Does nothing if it is left alone or doubted already. */
     void avoid(Source source) {
-        if (usable().anyMatch(source::equals)) {
+        if (mayAsk(source)) {
             LOG.info("{} cannot serve {}, so the journal and the store stand in", source.address(), source.range());
             avoidedUntilNanos.put(
                     source.epoch(),
@@ -200,7 +227,7 @@ final class PreviousOwners {
      */
     <T extends Response> void askInBulk(
             Source source, Request.OfSource request, Class<T> answer, Runnable ended, Consumer<Optional<T>> then) {
-        if (usable().noneMatch(source::equals)) {
+        if (!mayAsk(source)) {
             ended.run();
             then.accept(Optional.empty());
             return;

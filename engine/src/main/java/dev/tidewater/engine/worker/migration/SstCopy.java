@@ -38,6 +38,9 @@ import java.util.stream.Stream;
  * a local file that has turned out to be damaged.
  */
 final class SstCopy {
+    private static final List<ColumnFamily> IN_ORDER_OF_COPYING =
+            List.of(ColumnFamily.VALUES, ColumnFamily.WORKING_SET, ColumnFamily.ENTRIES);
+
     private static final int PIECES_IN_FLIGHT = 8;
 
     /** The store takes longer to answer than a worker does, and has no other ranges to be fair to. */
@@ -106,16 +109,16 @@ final class SstCopy {
     }
 
     void resume() {
-        boolean isAnyMissing = lineage.layers().stream().anyMatch(this::isMissing);
-        lastBytesLeft = isAnyMissing ? bytesLeft() : 0;
+        List<SstView> missing = missing();
+        lastBytesLeft = bytesLeftOf(missing);
         allAwaited &= lastBytesLeft > 0;
         if (current.isEmpty()) {
             // The last copy is over, if only because a merge replaced its layer, and so are its troubles.
             backoff.succeeded();
         }
         List.copyOf(current).forEach(copy -> copy.route.takeBackOverdue(isAwaited()));
-        while (isAnyMissing && !stopped && current.size() < MAX_LAYERS_AT_ONCE) {
-            Optional<SstView> next = nextLayer();
+        while (!missing.isEmpty() && !stopped && current.size() < MAX_LAYERS_AT_ONCE) {
+            Optional<SstView> next = nextOf(missing);
             if (next.isEmpty()) {
                 return;
             }
@@ -142,8 +145,18 @@ final class SstCopy {
     }
 
     long bytesLeft() {
-        long copiedBytes = current.stream().mapToLong(copy -> copy.copiedBytes).sum();
-        return Math.max(0, missing().mapToLong(SstView::bytes).sum() - copiedBytes);
+        return bytesLeftOf(missing());
+    }
+
+    private long bytesLeftOf(List<SstView> missing) {
+        long bytes = 0;
+        for (SstView part : missing) {
+            bytes += part.bytes();
+        }
+        for (LayerCopy copy : current) {
+            bytes -= copy.copiedBytes;
+        }
+        return Math.max(0, bytes);
     }
 
     Optional<String> problem() {
@@ -151,18 +164,27 @@ final class SstCopy {
     }
 
     /** Each old owner sends only at the pace that its own part needs, so all must send at the same time. */
-    private Optional<SstView> nextLayer() {
-        Map<Optional<Address>, SstView> firstOfEachOwner = new LinkedHashMap<>();
-        missing()
-                .filter(layer ->
-                        !context.term().localFiles().isBeingDeleted(layer.run().name()))
-                .filter(layer ->
-                        current.stream().noneMatch(copy -> copy.layer.run().equals(layer.run())))
-                .forEach(layer -> firstOfEachOwner.putIfAbsent(oldOwnerOf(layer), layer));
-        return firstOfEachOwner.values().stream()
-                .filter(layer ->
-                        hasAskedForAll(oldOwnerOf(layer)) || (isAboutToHaveWorkingSet() && restore.awaits(layer)))
-                .findFirst();
+    private Optional<SstView> nextOf(List<SstView> missing) {
+        Set<Optional<Address>> owners = new HashSet<>();
+        for (SstView part : missing) {
+            if (context.term().localFiles().isBeingDeleted(part.run().name()) || isBeingCopied(part)) {
+                continue;
+            }
+            Optional<Address> owner = oldOwnerOf(part);
+            if (owners.add(owner) && (hasAskedForAll(owner) || (restore.awaits(part) && isAboutToHaveWorkingSet()))) {
+                return Optional.of(part);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean isBeingCopied(SstView part) {
+        for (LayerCopy copy : current) {
+            if (copy.layer.run().equals(part.run())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The earliest, since later ones may have had no time to copy the part. */
@@ -181,15 +203,32 @@ final class SstCopy {
         return context.term().ports().loop().nanos() < awaitedUntilNanos;
     }
 
-    private Stream<SstView> missing() {
-        return Stream.of(
-                        lineage.layers(ColumnFamily.VALUES),
-                        lineage.layers(ColumnFamily.WORKING_SET),
-                        lineage.layers(ColumnFamily.ENTRIES))
-                .flatMap(List::stream)
-                .filter(this::isMissing)
-                .flatMap(this::parts)
-                .filter(this::isMissing);
+    /**
+     * Parts of layers, in the order in which they are copied. A join makes one layer again of a run that a split had parted, but each old
+     * owner has only its own part. Every range asks this in each tick, for all its layers.
+     */
+    private List<SstView> missing() {
+        List<SstView> missing = new ArrayList<>();
+        for (ColumnFamily family : IN_ORDER_OF_COPYING) {
+            for (SstView layer : lineage.layers(family)) {
+                if (isMissing(layer)) {
+                    addMissingParts(layer, missing);
+                }
+            }
+        }
+        return missing;
+    }
+
+    private void addMissingParts(SstView layer, List<SstView> missing) {
+        int end = layer.slice().until();
+        for (int from = layer.slice().from(); from < end; ) {
+            int until = Math.min(end, sources.predecessorsBoundAfter(from));
+            SstView part = new SstView(layer.run(), new Slice(from, until));
+            if (part.slice().equals(layer.slice()) || isMissing(part)) {
+                missing.add(part);
+            }
+            from = until;
+        }
     }
 
     private boolean isMissing(SstView layer) {
@@ -197,25 +236,13 @@ final class SstCopy {
                 && !context.term().localFiles().cache().isLeftOut(layer);
     }
 
-    /** A join makes one layer again of a run that a split had parted, but each old owner has only its own part. */
-    private Stream<SstView> parts(SstView layer) {
-        Slice whole = layer.slice();
-        IntStream cuts = sources.predecessors()
-                .map(source -> source.range().slice())
-                .flatMapToInt(slice -> IntStream.of(slice.from(), slice.until()))
-                .filter(whole::contains);
-        int[] bounds = IntStream.concat(cuts, IntStream.of(whole.from(), whole.until()))
-                .distinct()
-                .sorted()
-                .toArray();
-        return IntStream.range(1, bounds.length)
-                .mapToObj(i -> new SstView(layer.run(), new Slice(bounds[i - 1], bounds[i])));
-    }
-
     private boolean isInLineage(SstView part) {
-        return lineage.layers().stream()
-                .anyMatch(
-                        layer -> layer.run().equals(part.run()) && layer.slice().covers(part.slice()));
+        for (SstView layer : lineage.layers(part.run().family())) {
+            if (layer.run().equals(part.run()) && layer.slice().covers(part.slice())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private final class LayerCopy {
