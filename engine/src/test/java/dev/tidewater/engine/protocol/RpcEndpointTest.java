@@ -101,7 +101,8 @@ class RpcEndpointTest implements Network, Tasks {
                 new Request.FetchBriefs(List.of(new Request.KeysOfEpoch(new Epoch(1), List.of(huge)))),
                 Response.Bytes.class,
                 Duration.ofSeconds(1),
-                result -> received.add(((Result.Ok<Response.Bytes>) result).value().bytes()));
+                result -> received.add(
+                        ((Result.Ok<Response.Bytes>) result).value().bytes()));
 
         tasks.remove().run();
         assertThat(sentSizes).as("that task has packed the reply").hasSize(2);

@@ -12,9 +12,25 @@ final class LoadedPages implements Loaded {
 
     private final List<CachedPage> pages;
 
+    private final boolean isApart;
+
     /** @param pages in order */
     LoadedPages(List<CachedPage> pages) {
+        this(pages, false);
+    }
+
+    private LoadedPages(List<CachedPage> pages, boolean isApart) {
         this.pages = pages;
+        this.isApart = isApart;
+    }
+
+    /** A page in a gap of a key that is no longer written. It can be read without a look at that key. */
+    static LoadedPages apart(CachedPage page) {
+        return new LoadedPages(List.of(page), true);
+    }
+
+    boolean isApartAt(byte[] name) {
+        return isApart && covering(name) != null;
     }
 
     static LoadedPages of(Loaded loaded) {
@@ -33,7 +49,7 @@ final class LoadedPages implements Loaded {
     /** The page that has what the asker of a query needs first: the key's own, or else one of these. */
     @Nullable
     CachedPage answering(CachedKey key, PageQuery query) {
-        CachedPage cached = key.answering(query);
+        CachedPage cached = !query.backward() && isApartAt(query.from()) ? null : key.answering(query);
         if (cached != null || !query.backward()) {
             return cached != null ? cached : covering(query.from());
         }

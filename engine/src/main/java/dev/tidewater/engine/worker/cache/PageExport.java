@@ -7,6 +7,8 @@ import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Copies pages out of the cache: the answer to a query, and what a key will need of a page. */
 final class PageExport {
@@ -20,6 +22,10 @@ final class PageExport {
             return;
         }
         byte[] from = query.from();
+        if (loaded.isApartAt(from)) {
+            out.add(excerpt(Objects.requireNonNull(loaded.covering(from)), from, query, 0));
+            return;
+        }
         for (int bytes = 0; query.wants(CellNames.compare(from, query.until()) < 0, bytes); ) {
             CachedPage cached = key.covering(from);
             CachedPage page = cached != null ? cached : loaded.covering(from);
@@ -31,6 +37,37 @@ final class PageExport {
             bytes += part.cells().length;
             from = part.until();
         }
+    }
+
+    /** Whether a key is flat, and has nothing of what a forward query asks for. */
+    static boolean staysFlatFor(CachedKey key, PageQuery query) {
+        return !query.backward()
+                && CellNames.compare(query.from(), query.until()) < 0
+                && isGapOfFlat(key, query.from(), query.until());
+    }
+
+    /** What the runs have answered, as it can be sent. Null unless it all lies in a gap of a flat key, since they may lack that key's last writes. */
+    @Nullable
+    LoadedPages apart(CachedKey key, PageQuery query, List<Page> answer) {
+        Page read = answer.getFirst();
+        if (answer.size() > 1 || !isGapOfFlat(key, query.from(), read.until())) {
+            return null;
+        }
+        Page part = excerpt(new CachedPage(read.from(), read.until(), read.cells(), 0), query.from(), query, 0);
+        return LoadedPages.apart(new CachedPage(part.from(), part.until(), part.cells(), 0));
+    }
+
+    private static boolean isGapOfFlat(CachedKey key, byte[] from, byte[] until) {
+        byte[] flat = key.flat();
+        if (flat == null) {
+            return false;
+        }
+        for (PageView page : FlatPages.views(flat)) {
+            if (page.until().compareTo(from) > 0) {
+                return page.from().compareTo(until) >= 0;
+            }
+        }
+        return true;
     }
 
     private static void addAnswerBackward(CachedKey key, LoadedPages loaded, PageQuery query, List<Page> out) {

@@ -20,6 +20,9 @@ final class PageLoad {
     /** See {@link PageSource#loadBrief}. */
     boolean wantsBrief;
 
+    /** See {@link RangeCache#loadToSend}. */
+    boolean isOnlyToSend;
+
     PageLoad(PageQuery query, long holdsThrough) {
         this.query = query;
         this.holdsThrough = holdsThrough;

@@ -29,6 +29,11 @@ record PageView(
             return new Part(all, 0, all.length);
         }
 
+        /** As {@link dev.tidewater.engine.storage.cell.CellNames#compare}. */
+        int compareTo(byte[] name) {
+            return Arrays.compareUnsigned(array, start, end(), name, 0, name.length);
+        }
+
         int end() {
             return start + length;
         }

@@ -122,6 +122,20 @@ public final class RangeCache implements StateBackend {
         joinOrStart(loadToJoin(key, query), key, query, mustCache, then);
     }
 
+    /** To open a flat key and flatten it again costs more than the read does, and a new owner seldom asks twice. */
+    @Override
+    public void loadToSend(KeyHandle handle, PageQuery query, Consumer<Loaded> then) {
+        CachedKey key = own(handle);
+        if (!PageExport.staysFlatFor(key, query) || loadToJoin(key, query) != null) {
+            load(key, query, false, then);
+            return;
+        }
+        PageLoad load = new PageLoad(query, key.evictedThrough);
+        load.isOnlyToSend = true;
+        load.waiters.add(then);
+        start(key, load, query);
+    }
+
     @Override
     public void loadKey(KeyHandle handle, List<PageQuery> likely, Runnable then) {
         CachedKey key = own(handle);
@@ -335,6 +349,9 @@ public final class RangeCache implements StateBackend {
     @Override
     public Optional<PageQuery> restOf(KeyHandle handle, PageQuery query) {
         CachedKey key = own(handle);
+        if (PageExport.staysFlatFor(key, query)) {
+            return Optional.of(query.withMaxNameBytes(0));
+        }
         byte[] from = query.from();
         int bytes = 0;
         while (!query.backward() && bytes < query.wantedBytes() && CellNames.compare(from, query.until()) < 0) {
@@ -490,11 +507,16 @@ public final class RangeCache implements StateBackend {
             if (isClosed()) {
                 return;
             }
-            LoadedPages loaded = load.wantsBrief ? takeBrief(key, pages) : take(key, load.mustCache, query, pages);
+            LoadedPages loaded = load.isOnlyToSend && !load.mustCache ? memory.export.apart(key, query, pages) : null;
+            if (loaded == null) {
+                loaded = load.wantsBrief ? takeBrief(key, pages) : take(key, load.mustCache, query, pages);
+            }
             List<PageLoad> loads = Objects.requireNonNull(key.loads);
             loads.remove(load);
             key.loads = loads.isEmpty() ? null : loads;
-            load.waiters.forEach(waiter -> waiter.accept(loaded));
+            for (Consumer<Loaded> waiter : load.waiters) {
+                waiter.accept(loaded);
+            }
         };
         if (load.wantsBrief) {
             share.source.loadBrief(query, key.hash, onLoaded);

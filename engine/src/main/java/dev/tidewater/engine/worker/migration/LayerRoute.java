@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Decides whether the next piece of one layer comes from an earlier owner or from the store, and asks the earlier owners. */
 final class LayerRoute {

@@ -169,7 +169,7 @@ public final class MigrationSource {
             int extraBytes = touch.first() ? WORKING_SET_BYTES_PER_KEY : 0;
             then.accept(PackedKey.of(query.key(), backend.answer(key, loaded, query, extraBytes)));
         } else {
-            backend.load(key, rest.orElse(query), false, pages -> answer(backend, touch, pages, hasRoom, then));
+            backend.loadToSend(key, rest.orElse(query), pages -> answer(backend, touch, pages, hasRoom, then));
         }
     }
 

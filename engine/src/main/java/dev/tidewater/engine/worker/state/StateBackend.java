@@ -40,6 +40,9 @@ public interface StateBackend extends WorkingSet {
      */
     List<Page> answer(KeyHandle key, Loaded loaded, PageQuery query, int extraBytes);
 
+    /** As {@link #load}, for an {@link #answer} to another worker. The key must not be written any more, and memory may be left as it is. */
+    void loadToSend(KeyHandle key, PageQuery query, Consumer<Loaded> then);
+
     /** The answer to a query, if memory has it. */
     default Optional<List<Page>> cachedAnswer(PageQuery query) {
         KeyHandle key = open(query.key());
