@@ -123,6 +123,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
 
     /** As of the last tick. */
     private long bytesToMove;
+    private boolean isAnyLanding;
 
     private WorkerTerm(
             WorkerContext worker,
@@ -527,7 +528,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         long startNanos = ports.loop().nanos();
         List<RangeTask> inTurn = new ArrayList<>(ranges.values());
         Collections.rotate(inTurn, -firstToRun++);
-        inTurn.sort(Comparator.comparingLong(range -> range.placeInBacklog(startNanos, firstToRun)));
+        inTurn.sort(Comparator.comparingLong(range -> range.placeInBacklog(startNanos, firstToRun, isAnyLanding)));
         snapshots.startIfPressed(taskContext.committer().counted());
         // A result waits for a turn in every stage, so there no range may have a slow commit to itself.
         boolean sharesCommits = taskContext.committer().isSlow()
@@ -574,9 +575,11 @@ final class WorkerTerm implements RpcEndpoint.Handler {
 
     private void tickRanges() {
         bytesToMove = 0;
+        isAnyLanding = false;
         for (RangeTask range : ranges.values()) {
             range.tick();
             bytesToMove += range.bytesToMove();
+            isAnyLanding |= range.isLanding();
         }
         migration.throttle().onStoreReads(termContext.localFiles().files().storeReads());
         migration.throttle().tick(bytesToMove, taskContext.committer().commitStalledNanos());

@@ -181,11 +181,14 @@ public final class RangeTask implements Participant {
     }
 
     /** The lowest goes first; see {@link TaskPriority}. */
-    public long placeInBacklog(long nowNanos, int step) {
-        if (input.isEmpty() || input.lag() <= LAG_OF_A_BACKLOG) {
-            return turn.placeWhileKeepingUp(nowNanos);
+    public long placeInBacklog(long nowNanos, int step, boolean isInAMove) {
+        if (input.isEmpty()) {
+            return turn.placeWhileKeepingUp(nowNanos, 0);
         }
         InputBatch head = input.headBatch();
+        if (input.lag() <= LAG_OF_A_BACKLOG) {
+            return turn.placeWhileKeepingUp(nowNanos, isInAMove ? nowNanos - head.readNanos() : 0);
+        }
         return turn.placeInBacklog(nowNanos, step, head.serial(), head.readNanos());
     }
 
@@ -357,6 +360,11 @@ public final class RangeTask implements Participant {
             case OPEN -> processor().state().bytesLeft();
             case RELEASING, RELEASED, CLOSED -> processor().state().lineage().bytes();
         };
+    }
+
+    /** Whether it processes events while some of its state is still elsewhere. */
+    public boolean isLanding() {
+        return phase == Phase.OPEN && !processor().state().hasLanded();
     }
 
     public Optional<RangeStatus> status() {

@@ -12,10 +12,17 @@ package dev.tidewater.engine.worker.task;
  * <p>That is one turn in half a second, and on a full worker the ranges that keep up would take all the rest. So a backlog
  * whose records have waited as long goes first in every third step. In half of those steps that is the backlog which has
  * gone longest without a turn, so that none stands still while another works through a long read.
+ *
+ * <p>In a move the new ranges cost more than the others, and with equal turns they would bear all of a worker's shortfall. So among
+ * the ranges that keep up, the oldest record then goes first. That shares a wait of up to 0.4 s among all of them.
  */
 final class TaskPriority {
     private static final int STEPS_PER_BACKLOG_TURN = 3;
     private static final long MAX_WAIT_NANOS = 500_000_000;
+    private static final long MAX_SHARED_WAIT_NANOS = 400_000_000;
+
+    /** Ranges whose waits are about alike still take turns. */
+    private static final long SHARED_WAIT_STEP_NANOS = 50_000_000;
 
     private long takenNanos;
 
@@ -27,8 +34,9 @@ final class TaskPriority {
         takenNanos = nowNanos;
     }
 
-    long placeWhileKeepingUp(long nowNanos) {
-        return unlessLeftOut(nowNanos, 0);
+    /** @param sharedWaitNanos in a move, how long ago the range's next record was read, and otherwise 0 */
+    long placeWhileKeepingUp(long nowNanos, long sharedWaitNanos) {
+        return unlessLeftOut(nowNanos, -Math.min(sharedWaitNanos, MAX_SHARED_WAIT_NANOS) / SHARED_WAIT_STEP_NANOS);
     }
 
     /** @param read the serial number of the read that the range's next record came in */

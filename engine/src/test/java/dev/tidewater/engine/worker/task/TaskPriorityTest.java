@@ -12,8 +12,17 @@ class TaskPriorityTest {
     private final TaskPriority second = new TaskPriority(0);
 
     @Test
+    void inAMoveTheOlderRecordGoesFirstUntilBothHaveWaitedLong() {
+        assertThat(first.placeWhileKeepingUp(MILLIS, 300 * MILLIS))
+                .isLessThan(second.placeWhileKeepingUp(MILLIS, 200 * MILLIS));
+        assertThat(first.placeWhileKeepingUp(MILLIS, 40 * MILLIS)).isEqualTo(second.placeWhileKeepingUp(MILLIS, 0));
+        assertThat(first.placeWhileKeepingUp(MILLIS, 9000 * MILLIS))
+                .isEqualTo(second.placeWhileKeepingUp(MILLIS, 400 * MILLIS));
+    }
+
+    @Test
     void aRangeThatKeepsUpGoesBeforeBacklogsAndThoseGoInTheOrderOfTheirReads() {
-        assertThat(second.placeWhileKeepingUp(MILLIS)).isLessThan(first.placeInBacklog(MILLIS, 1, 1, 0));
+        assertThat(second.placeWhileKeepingUp(MILLIS, 0)).isLessThan(first.placeInBacklog(MILLIS, 1, 1, 0));
         assertThat(first.placeInBacklog(MILLIS, 1, 1, 0)).isLessThan(second.placeInBacklog(MILLIS, 1, 2, 0));
     }
 
@@ -22,7 +31,7 @@ class TaskPriorityTest {
         first.onTaken(499 * MILLIS);
         assertThat(second.placeInBacklog(500 * MILLIS, 1, 2, 0))
                 .isGreaterThan(first.placeInBacklog(500 * MILLIS, 1, 1, 0));
-        assertThat(second.placeInBacklog(501 * MILLIS, 1, 2, 0)).isLessThan(first.placeWhileKeepingUp(501 * MILLIS));
+        assertThat(second.placeInBacklog(501 * MILLIS, 1, 2, 0)).isLessThan(first.placeWhileKeepingUp(501 * MILLIS, 0));
 
         second.onTaken(501 * MILLIS);
         assertThat(second.placeInBacklog(502 * MILLIS, 1, 2, 0))
@@ -57,8 +66,8 @@ class TaskPriorityTest {
         second.onTaken(now);
 
         assertThat(IntStream.range(0, 7)
-                        .filter(step -> second.placeInBacklog(now, step, 2, 0) < first.placeWhileKeepingUp(now)))
+                        .filter(step -> second.placeInBacklog(now, step, 2, 0) < first.placeWhileKeepingUp(now, 0)))
                 .containsExactly(0, 3, 6);
-        assertThat(second.placeInBacklog(now, 0, 2, now)).isGreaterThan(first.placeWhileKeepingUp(now));
+        assertThat(second.placeInBacklog(now, 0, 2, now)).isGreaterThan(first.placeWhileKeepingUp(now, 0));
     }
 }
