@@ -123,6 +123,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
 
     /** As of the last tick. */
     private long bytesToMove;
+
     private boolean isAnyLanding;
 
     private WorkerTerm(
