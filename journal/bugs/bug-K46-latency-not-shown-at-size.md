@@ -19,9 +19,10 @@ Turns were the suspect. [A comparison on one machine](../runs/with-and-without-t
 [The benchmark](../decisions/hard-benchmark.md#predicting-the-first-seconds) now shows such misses on one machine, and a drain on SIGTERM added 686 ms in it.
 Profiles put a grow's first second down to misses, cold code and briefs. Spares now [warm up their Kafka client](../decisions/cold-workers.md#the-kafka-adapter).
 Copies now [take only idle time, or a small fixed share](../decisions/copies-in-idle-time.md), and a stopping worker [stays while events fetch from it](../decisions/a-drain-that-stays.md).
+[A miss in a move](../decisions/a-miss-in-a-move.md) has since become cheaper, and a receiver shares its first delay among all its ranges.
 
 ## Test
 `BusyShrinkTest.soDoesOneThatLeavesThemAFifthOfTheirTime` is expected to fail. In the simulator, eight workers shrink to five that are 80% busy with bills, and a fetch costs each end as much as a bill.
-The longest wait is about 1.3 s, against 0.35 s once all has landed. The same shrink keeps the limit if it leaves them half busy.
+The longest wait is about 1.2 s, against 0.35 s once all has landed. The same shrink keeps the limit if it leaves them half busy.
 The test sets those costs itself, so it shows the overload of a new owner, and would not see a cheaper fetch or a real collector.
 `EverydayIT` checks only that the benchmark runs, reports its latency and gets right answers.
