@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.Spliterator;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +44,19 @@ final class UnstableOrders {
         UNKNOWN
     }
 
-    /** @param orders of each of the key's collections that has just the elements which were tried */
-    private record Written(List<List<?>> orders, String bytes) {}
+    /** One of the key's collections that has just the elements which were tried. */
+    private record Copy(List<?> order, boolean isUnstable) {}
+
+    private record Written(List<Copy> copies, String bytes) {
+        /** The serializer may have read any of the copies, so each whose order is unstable must have had another one. */
+        boolean hadOtherOrdersThan(Written other) {
+            return copies.size() == other.copies.size()
+                    && !copies.equals(other.copies)
+                    && IntStream.range(0, copies.size())
+                            .noneMatch(i ->
+                                    copies.get(i).isUnstable && copies.get(i).equals(other.copies.get(i)));
+        }
+    }
 
     private final Function<Object, byte[]> serializer;
     private final Map<List<Object>, Verdict> verdicts = new ConcurrentHashMap<>();
@@ -114,7 +126,7 @@ final class UnstableOrders {
     private boolean isLeftOut(Object key, List<Step> way, Object part) {
         Optional<Written> without = write(way, part, List.of(), null);
         return without.isPresent()
-                && without.get().orders.contains(List.of())
+                && without.get().copies.contains(new Copy(List.of(), false))
                 && without.get().bytes.equals(Arrays.toString(serializer.apply(key)));
     }
 
@@ -137,7 +149,7 @@ final class UnstableOrders {
                 List<Object> pair = List.of(candidates.get(first), candidates.get(second));
                 Optional<Written> one = write(way, part, pair, value);
                 Optional<Written> other = write(way, part, List.of(pair.get(1), pair.get(0)), value);
-                if (one.isEmpty() || other.isEmpty() || one.get().orders.equals(other.get().orders)) {
+                if (one.isEmpty() || other.isEmpty() || !one.get().hadOtherOrdersThan(other.get())) {
                     continue;
                 }
                 String bytes = one.get().bytes;
@@ -179,16 +191,16 @@ final class UnstableOrders {
         Deque<Runnable> undo = new ArrayDeque<>();
         try {
             Object key = KeyParts.replace(way, part, like(part, tried, value), undo);
-            List<List<?>> orders = new ArrayList<>();
+            List<Copy> copies = new ArrayList<>();
             KeyParts.visit(key, (each, unused) -> {
                 Collection<?> elements = elementsOf(each);
                 if ((each instanceof Map || each instanceof Set)
                         && elements.size() == tried.size()
                         && new HashSet<>(elements).containsAll(tried)) {
-                    orders.add(List.copyOf(elements));
+                    copies.add(new Copy(List.copyOf(elements), isUnstable(each)));
                 }
             });
-            return Optional.of(new Written(orders, Arrays.toString(serializer.apply(key))));
+            return Optional.of(new Written(copies, Arrays.toString(serializer.apply(key))));
         } catch (UnknownSchemaException outage) {
             throw outage;
         } catch (ReflectiveOperationException | RuntimeException refused) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,20 @@ class SerdeKeysTest {
         @Override
         public Map<String, String> labels() {
             return Map.copyOf(labels);
+        }
+    }
+
+    record GuardedGrant(Set<Right> rights) {
+        @Override
+        public Set<Right> rights() {
+            return Set.copyOf(rights);
+        }
+    }
+
+    record OrderedGrant(Set<Right> rights) {
+        @Override
+        public Set<Right> rights() {
+            return new TreeSet<>(rights);
         }
     }
 
@@ -168,6 +183,17 @@ class SerdeKeysTest {
         assertWaits(Guarded.class, key);
         assertWaits(GuardedBean.class, new GuardedBean());
         assertThat(codec(Guarded.class, SORTING).forKeys().encode(key)).isEqualTo(SORTING.writeValueAsBytes(key));
+    }
+
+    /** No two constants need collide, so the copy may have one order in every trial, and yet another in the next JVM. */
+    @Test
+    void alsoIfItHoldsEnums() throws IOException {
+        Set<Right> rights = new HashSet<>(List.of(Right.values()));
+        OrderedGrant ordered = new OrderedGrant(rights);
+
+        assertWaits(GuardedGrant.class, new GuardedGrant(rights));
+        assertThat(codec(OrderedGrant.class, PLAIN).forKeys().encode(ordered))
+                .isEqualTo(PLAIN.writeValueAsBytes(ordered));
     }
 
     @Test
