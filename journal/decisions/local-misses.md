@@ -72,6 +72,7 @@ The figures in [cold reads](cold-reads.md) are from four layers with no late wri
 | Guessing where a hash lies in a block index, and passing over runs of values by their family (e3198f014) | Nothing: the search was 2.4% of the worker's time either way |
 | Twice the read-ahead | Loads fell from 0.40 to 0.24 an event, but its cost only from about 10 to 9.7 µs, since keys are larger to open. With 2,600 bytes a meter it rose from 9.5 to 13.6 |
 | `-XX:-G1UseConcRefinement` | Before 2, bursts fell from 62 to 44 µs, and the median pause rose by 7 to 10 ms. After 2, refinement takes only 1.1 µs there |
+| Still refusing a scan of over three runs on the loop | With 300 bills a second among 6,000 events, the engine's thread took 30 µs an event, and 26 without the rule. That is one pair, in which Kafka's thread differed as much |
 | Storing the filters in the runs | Not built. It is a new format, costs every flush, and does nothing for the runs that exist |
 
 ## What stands in the way
