@@ -22,7 +22,9 @@ In a gap, `CutOrder` goes by the cuts that the timestamps have chosen. And a rec
 
 While a sender still uses the old number of partitions, the old partition goes first, as [the guarantees](../../docs/guarantees.md#the-order-of-two-topics) state.
 
+If the input grows in the gap itself, the gap's earlier timers see the table of the new partition's first record. No system could do better. A growth at the gap's start leaves the same log, and a job that ran on would then have fired them at that very record. The guarantees state this too.
+
 **Cost.** If the table changed in the gap, each range reads the gap's part of its old partitions twice. Nothing changes outside a gap.
 
 ## Test
-`GapsInTheTicksTest.alsoIfTheInputGrows`, and `GrownInputInAGapTest` with three planted bugs. The twins no longer excuse later rows after a growth.
+`GapsInTheTicksTest.alsoIfTheInputGrows`, and `GrownInputInAGapTest` with three planted bugs. The twins now excuse later rows only for a call that lies in a gap, and before a growth in that gap.

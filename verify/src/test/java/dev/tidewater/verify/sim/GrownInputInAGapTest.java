@@ -71,6 +71,29 @@ class GrownInputInAGapTest {
         assertRemindersHaveTheirPrices();
     }
 
+    /** Nobody knows when it grew, so the new partition holds the watermark back until its first record. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ifItGrowsInTheMiddleOfTheGapTheEarlierTimersSeeThatMoment(boolean isBehindAKeyBy) {
+        job = reminding(isBehindAKeyBy);
+        job.setThePrice();
+        job.startOneWorker();
+        job.order(new Remedy.FollowInput(INPUT, List.of(2)));
+        job.rounds(ROUNDS, this::useBoth);
+        long[] grownMillis = new long[1];
+
+        stopFor(() -> {
+            job.rounds(ROUNDS / 2, this::useBoth);
+            job.cluster.kafka().grow(INPUT, 2);
+            grownMillis[0] = job.nowMillis();
+            job.rounds(ROUNDS / 2, this::useBoth);
+        });
+
+        assertThat(job.mispriced(4 * ROUNDS - 2))
+                .isNotEmpty()
+                .allMatch(result -> result.dueMillis() < grownMillis[0] && result.priceMillis() == grownMillis[0]);
+    }
+
     /** Its sender learns of the growth only at the gap's end, just as its clock is set back. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -91,11 +114,15 @@ class GrownInputInAGapTest {
     }
 
     private void startReminding(boolean isBehindAKeyBy) {
-        start(new StagedLookups(StagedLookups.pricing(pipeline -> {
+        start(reminding(isBehindAKeyBy));
+    }
+
+    private static StagedLookups reminding(boolean isBehindAKeyBy) {
+        return new StagedLookups(StagedLookups.pricing(pipeline -> {
             Flow<String, String> events = withoutFillers(StagedLookups.timedEvents(pipeline));
             return (isBehindAKeyBy ? events.keyBy(event -> StagedResults.word(event, 1), TEXT, TEXT) : events.byKey())
                     .process("reminder", new GapsInTheTicksTest.Reminding());
-        })));
+        }));
     }
 
     private static Flow<String, String> withoutFillers(Flow<String, String> events) {

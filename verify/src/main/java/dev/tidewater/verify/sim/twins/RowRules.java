@@ -108,8 +108,16 @@ final class RowRules {
         }
 
         return gaps.around(cause)
-                .map(gap -> isSound ? cause.arrivalMillis() + SOUND_GAP_MILLIS : gap.untilMillis() + WINDOW_MILLIS)
+                .map(gap -> isSound && !awaitsAnUnseenGrowth(cause, gap)
+                        ? cause.arrivalMillis() + SOUND_GAP_MILLIS
+                        : gap.untilMillis() + WINDOW_MILLIS)
                 .orElse(cause.arrivalMillis() + WINDOW_MILLIS);
+    }
+
+    /** Nobody knows when a topic grew in a gap, so the gap's earlier timers wait for the new partitions' first records. */
+    private boolean awaitsAnUnseenGrowth(Sent cause, Gap gap) {
+        Long grownMillis = history.growthsOf(Script.USES).ceilingKey(cause.arrivalMillis());
+        return Trait.LOOKUP_BY_A_TIMER.isIn(recipe) && grownMillis != null && grownMillis <= gap.untilMillis();
     }
 
     /** Whether a job can tell that a change came before an event, although it does not know their arrivals in this time. */
