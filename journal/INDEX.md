@@ -1008,6 +1008,7 @@
 - [W1. A reader's key can make a trusting codec exhaust a node's heap](bugs/bug-W1-readers-key-reaches-the-codec.md)
 - [W251. A skip of all late records dropped those that the dead letters could have taken](bugs/bug-W251-late-records-dropped-by-a-skip.md)
 - [W252. Records with no Kafka timestamp went to a window of 1969](bugs/bug-W252-records-of-1969.md)
+- [WC1. On a worker whose clock is slow, a gap's events get later rows behind a `keyBy`](bugs/bug-WC1-a-slow-worker-cannot-order-a-gap.md)
 - [WD1. Writing a large broadcast table again blocks a job that keeps up](bugs/bug-WD1-reloading-a-broadcast-table-blocks-the-job.md)
 - [WD2. A wide job falls ever further behind if its broadcast table changes often](bugs/bug-WD2-a-wide-job-falls-behind-a-busy-table.md)
 - [WD3. After a full restart, a sound record became a dead letter](bugs/bug-WD3-timing-decides-a-records-size.md)

@@ -17,5 +17,7 @@ A record that is stamped outside its gap, and raises no watermark, takes the tur
 | Do the same for one that raises the watermark | A history that is sent in a stop, after its table, would have windows that miss that table's rows. |
 | Date it by the next sound record of its partition | The first seconds of a clock that has just fallen behind would miss changes, which today they do not. |
 
+The first fix took the gap's beginning from the ticks alone, so it did nothing after a restore. Seed 322 of the twins' `LOOKUP_BY_A_TIMER` showed that, and the checkpoint's time now counts too.
+
 ## Test
-`StampsInAGapTest.aStragglerLeavesLaterWindowsTheirPrices` and `behindAKeyByItLeavesEventsTheirPricesAndMissesNoChangeItself`. The first has a planted bug.
+`StampsInAGapTest.aStragglerLeavesLaterWindowsTheirPrices` and `behindAKeyByItLeavesEventsTheirPricesAndMissesNoChangeItself`. The first has a planted bug, and `soItDoesAfterARestore` follows it.

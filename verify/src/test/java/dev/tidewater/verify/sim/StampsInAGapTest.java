@@ -12,6 +12,7 @@ import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Windows;
 import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.verify.sim.StagedLookups.Priced;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +45,20 @@ class StampsInAGapTest {
         });
 
         assertNone(mispricedWindows(job, rounds + 4));
+    }
+
+    @Test
+    void soItDoesAfterARestore() {
+        StagedLookups job = pricingWindows(true);
+        SavepointId saved = job.saveAndLoseTheJob();
+        job.rounds(2);
+        sendStraggler(job, 120_000);
+        job.rounds(20);
+
+        job.restore(saved, false);
+
+        job.pass(30);
+        assertNone(mispricedWindows(job, 24));
     }
 
     @Test
@@ -120,6 +135,35 @@ class StampsInAGapTest {
         job.whileAway(job.cluster.machines(), () -> IntStream.range(0, 10).forEach(_ -> round.run()));
 
         assertNone(job.mispriced(223));
+    }
+
+    @Test
+    void twoPartitionsEventsHaveTheirPricesBehindAKeyBy() {
+        assertNone(mispricedOnAWorkerThatIsBehindBy(0));
+    }
+
+    @Test
+    void alsoOnAWorkerWhoseClockIsSlow() {
+        List<Priced> wrong = mispricedOnAWorkerThatIsBehindBy(60_000);
+
+        KnownBug.expectFailure("WC1", "results with a later price", () -> assertNone(wrong));
+    }
+
+    private static List<Priced> mispricedOnAWorkerThatIsBehindBy(long behindMillis) {
+        StagedLookups job = new StagedLookups(StagedLookups.pricing(pipeline ->
+                StagedLookups.events(pipeline).keyBy(_ -> "all", TEXT, TEXT).reduce("latest", (_, event) -> event)));
+        job.cluster.kafka().grow(INPUT, 2);
+        job.start();
+        job.cluster.tap((machine, ports) -> {
+            machine.loop().setWallSkewMillis(machine.workerId() == null ? 0 : -behindMillis);
+            return ports;
+        });
+
+        job.whileAway(
+                job.cluster.machines(),
+                () -> job.rounds(20, () -> job.use(job.keyIn((int) (job.nowMillis() / 1_000 % 2), 2))));
+
+        return job.mispriced(23);
     }
 
     private static StagedLookups pricingWindows(boolean isBehindAKeyBy) {

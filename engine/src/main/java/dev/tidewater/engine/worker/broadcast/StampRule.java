@@ -134,7 +134,7 @@ final class StampRule {
      * that reaches back beyond the range's beginning has a backfill instead.
      */
     boolean isStragglerIn(RecordWindow gap, Records records, int index) {
-        long fromMillis = joins.clock().timeOfDayAt(gap.afterMillis(), clock);
+        long fromMillis = beginningOf(gap);
         long untilMillis = joins.clock().timeOfDayAt(gap.byMillis(), clock);
         long stampMillis = records.timestamps()[index];
         if (fromMillis <= tables.sinceMillis()
@@ -142,6 +142,11 @@ final class StampRule {
             return false;
         }
         return timeOf(sourceOf(records, index)).untilMillis() >= untilMillis;
+    }
+
+    /** As a time of day. After a restore no tick says it, but the checkpoint does. */
+    long beginningOf(RecordWindow gap) {
+        return Math.max(inheritedSentAfterMillis, joins.clock().timeOfDayAt(gap.afterMillis(), clock));
     }
 
     /**

@@ -125,9 +125,7 @@ final class WindowCuts {
         long millis =
                 time.onClockAheadBy(aheadMillis()).untilMillis() + (window.isWide() ? SourceTime.PROMPT_MILLIS : 0);
         TableCut cut = cutByStamps(millis, window, knownNanos);
-        long sentMillis = shared.order().clock().nowMillis() - (shared.clock().lowestMillis() - time.untilMillis());
-        long dueMillis = Math.max(window.afterMillis(), Math.min(sentMillis, window.byMillis()));
-        return new Turn(dueMillis, cut, Optional.of(window.cut()));
+        return new Turn(dueMillisIn(window, time.untilMillis()), cut, Optional.of(window.cut()));
     }
 
     /** Whether a record's timestamp lies outside its gap, and its own lookups will see the end of that whichever cut its turn begins at. */
@@ -137,14 +135,14 @@ final class WindowCuts {
 
     /** It leaves each lookup all the versions of a gap to choose from. */
     Turn earliestTurnIn(RecordWindow gap, long knownNanos) {
-        return new Turn(
-                gap.afterMillis(),
-                cutByStamps(timeOfDayAt(gap.afterMillis()), gap, knownNanos),
-                Optional.of(gap.cut()));
+        long millis = stamps.beginningOf(gap);
+        return new Turn(dueMillisIn(gap, millis), cutByStamps(millis, gap, knownNanos), Optional.of(gap.cut()));
     }
 
-    private long timeOfDayAt(long millis) {
-        return shared.order().clock().timeOfDayAt(millis, shared.clock());
+    /** For a time of day. */
+    private long dueMillisIn(RecordWindow window, long millis) {
+        long sentMillis = nowMillis() - (shared.clock().lowestMillis() - millis);
+        return Math.max(window.afterMillis(), Math.min(sentMillis, window.byMillis()));
     }
 
     /** For a time of the job's own clock that lies in a gap. */

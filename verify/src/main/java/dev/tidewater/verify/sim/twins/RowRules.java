@@ -99,7 +99,9 @@ final class RowRules {
     }
 
     private long latestForLookup(Sent cause, boolean isDirect) {
-        boolean isSound = recipe.traffic().hasSoundSenders();
+        // A worker whose clock is slow cannot put the partitions of a gap in order, which is the open bug WC1.
+        boolean isSound =
+                recipe.traffic().hasSoundSenders() && (isDirect || recipe.troubles() != Troubles.Kind.WRONG_CLOCKS);
         // Below the latest level these may see any later table, and their keys then keep it.
         if (recipe.raisesLevel()
                 && cause.arrivalMillis() < history.raisedAndCaughtUpMillis()
