@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Decides whether the next piece of one layer comes from an earlier owner or from the store, and asks the earlier owners. */
 final class LayerRoute {
@@ -52,14 +51,12 @@ final class LayerRoute {
 
     /** Whether an earlier owner may have the layer, even one that is spared. */
     boolean hasHolder() {
-        return holders().findAny().isPresent();
+        return sources.newest(this::mayHold).isPresent();
     }
 
     /** Empty if the next piece is to come from the store. */
     Optional<Source> source() {
-        return holders()
-                .filter(source -> !(relief.isSpared(source.address()) && maySpare()))
-                .findFirst();
+        return sources.newest(source -> mayHold(source) && !(relief.isSpared(source.address()) && maySpare()));
     }
 
     /**
@@ -81,7 +78,7 @@ final class LayerRoute {
                 then.accept(answer.get().bytes());
                 return;
             }
-            if (sources.usable().anyMatch(source::equals)) {
+            if (sources.mayAsk(source)) {
                 passOver(source);
             }
             again.run();
@@ -115,9 +112,9 @@ final class LayerRoute {
         return throttle.maySpareSources() || isUrgent.getAsBoolean();
     }
 
-    private Stream<Source> holders() {
-        return sources.usable()
-                .filter(source -> source.range().slice().overlaps(layer.slice()))
-                .filter(source -> !lacking.contains(source.address()) && !isStoreOnly.getAsBoolean());
+    private boolean mayHold(Source source) {
+        return source.range().slice().overlaps(layer.slice())
+                && !lacking.contains(source.address())
+                && !isStoreOnly.getAsBoolean();
     }
 }
