@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
@@ -77,7 +78,11 @@ final class Patterns {
         windows("session", Windows.session(PERIOD.multipliedBy(2)));
         flow("time-order", (_, events) -> events.inTimeOrder().reduce("sum", Long::sum));
 
+        rekeyed("re-keyed", Codecs.STRING, number -> "customer-" + number);
+        rekeyed("re-keyed-json", JsonCodec.of(Order.class), number -> new Order("customer", number, true));
+
         flow("table-join", (pipeline, events) -> events.join("join", pipeline.table(timed(ROWS)), (_, row) -> row.orElse(0L)));
+        job("re-keyed-join", Patterns::joinBehindKeyBy);
         flow("as-of-join", (pipeline, events) -> events.joinAsOf("join", pipeline.table(timed(ROWS)), (_, row) -> row.orElse(0L)));
         flow("interval-join", (_, events) -> events.intervalJoin("join", events, Duration.ZERO, PERIOD, Long::sum));
         job("broadcast-join", () -> topic(EVENTS).readingBroadcast(BROADCAST).writing(OUT)
@@ -159,6 +164,28 @@ final class Patterns {
                     setTimer.process(key, value, context);
                     context.state(VALUE).set(context.timestampMillis());
                 }));
+    }
+
+    /** Each event goes to one of 20,000 keys of a second stage, which adds them up. */
+    private static <K> void rekeyed(String name, Codec<K> codec, IntFunction<K> keyOf) {
+        job(name, () -> {
+            Pipeline pipeline = new Pipeline();
+            pipeline.from(topic(EVENTS))
+                    .keyBy(value -> keyOf.apply(Math.floorMod(value, 20_000)), codec, Codecs.LONG)
+                    .reduce("sum", Long::sum)
+                    .to(Output.appends("out", codec, Codecs.LONG));
+            return pipeline.job();
+        });
+    }
+
+    /** Each event looks up another row than that of its own key. */
+    private static Job joinBehindKeyBy() {
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(timed(EVENTS))
+                .keyBy(value -> "key-" + Math.floorMod(value, 20_000), Codecs.STRING, Codecs.LONG)
+                .join("join", pipeline.table(timed(ROWS)), (_, row) -> row.orElse(0L))
+                .to(OUT);
+        return pipeline.job();
     }
 
     private static void windows(String name, Windows windows) {

@@ -19,6 +19,9 @@ final class TimePatterns {
     private static final int WARM_UP_ROUNDS = 2;
     private static final long AMPLE_CACHE_BYTES = 512 << 20;
 
+    /** If set, so many rounds warm up and as many are timed, and only with all state in the cache. */
+    private static final int ROUNDS = Integer.getInteger("rounds", 0);
+
     private record Cost(double microsPerEvent, long cacheBytes) {}
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -41,20 +44,25 @@ final class TimePatterns {
             System.err.println("There is no pattern " + arguments[0] + "; choose from: " + names);
             System.exit(2);
         }
-        Cost cached = new TimePatterns(pattern).measure(AMPLE_CACHE_BYTES);
-        Cost missing = new TimePatterns(pattern).measure(cached.cacheBytes() / 10);
+        if (ROUNDS > 0) {
+            Cost cost = new TimePatterns(pattern).measure(AMPLE_CACHE_BYTES, ROUNDS, ROUNDS);
+            System.out.printf("%-18s %5.1f us cached%n", arguments[0], cost.microsPerEvent());
+            System.exit(0);
+        }
+        Cost cached = new TimePatterns(pattern).measure(AMPLE_CACHE_BYTES, WARM_UP_ROUNDS, 1);
+        Cost missing = new TimePatterns(pattern).measure(cached.cacheBytes() / 10, WARM_UP_ROUNDS, 1);
         System.out.printf(
                 "%-18s %5.1f us cached, %5.1f us with a tenth of %d MB%n",
                 arguments[0], cached.microsPerEvent(), missing.microsPerEvent(), cached.cacheBytes() / 1_000_000);
         System.exit(0);
     }
 
-    private Cost measure(long cacheBytes) throws IOException, InterruptedException {
+    private Cost measure(long cacheBytes, int warmUpRounds, int timedRounds) throws IOException, InterruptedException {
         Job job = pattern.get();
         try (OneWorker worker = new OneWorker(job, cacheBytes)) {
             worker.process(rows(job.broadcastTables().isEmpty() ? KEYS : KEYS / 10));
             long nanos = 0;
-            for (int round = 0; round <= WARM_UP_ROUNDS; round++) {
+            for (int round = 0; round < warmUpRounds + timedRounds; round++) {
                 List<OneWorker.Input> inputs = nextRound();
                 long before = cpuNanos();
                 if (round > 0 && job.stages().getFirst().view() == Patterns.VIEW) {
@@ -62,9 +70,9 @@ final class TimePatterns {
                 } else {
                     worker.process(inputs);
                 }
-                nanos = cpuNanos() - before;
+                nanos += round < warmUpRounds ? 0 : cpuNanos() - before;
             }
-            return new Cost(nanos / 1e3 / EVENTS_PER_ROUND, worker.report().orElseThrow().counters().cacheBytes());
+            return new Cost(nanos / 1e3 / EVENTS_PER_ROUND / timedRounds, worker.report().orElseThrow().counters().cacheBytes());
         }
     }
 
