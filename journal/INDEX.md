@@ -842,11 +842,15 @@
 - [TD7. After an upgrade that allows more lateness, `deduplicate` lets repeats through](bugs/bug-TD7-more-lateness-lets-repeats-through.md)
 - [TD8. If its input loses unread records, a job with `--until` waits in silence or reads later ones](bugs/bug-TD8-an-input-is-cut-short-of-its-end.md)
 - [TE1. Compaction during the first load of an `asTable()` gave a wrong join](bugs/bug-TE1-as-table-in-a-backlog.md)
+- [TE1b. One straggler in a gap gives other keys the rows of the gap's end](bugs/bug-TE1b-a-straggler-spoils-a-gap.md)
 - [TE2. A late row was mapped once for each join](bugs/bug-TE2-late-row-mapped-twice.md)
+- [TE2b. A restore that adds a lookup before a `keyBy` gives the lookups behind it later rows](bugs/bug-TE2b-a-table-added-before-a-key-by.md)
 - [TE3b, TE4b. A join overlooks an election, and asks for an operator](bugs/bug-TE3b-an-election-is-forgotten.md)
 - [TE4. A join replaced the author's own `onLate`](bugs/bug-TE4-on-late-replaced.md)
 - [TE5. A long call that met eleven pauses still committed the job's fallback](bugs/bug-TE5-eleventh-pause.md)
+- [TE5b. In a gap, a slightly slow sender misses the changes of a slightly fast writer](bugs/bug-TE5b-two-small-errors-add-up.md)
 - [TE6. One early timer kept a value from expiring for a whole backfill](bugs/bug-TE6-early-timer-keeps-a-value-alive.md)
+- [TE6b. A worker whose clock is a little fast makes lookups in a gap miss changes](bugs/bug-TE6b-a-fast-worker-hides-a-slow-sender.md)
 - [TF1. JSON state whose getter gives a default for null blocked its range](bugs/bug-TF1-getter-with-a-default.md)
 - [TF1b, TF2b. A read names an offset of another partition, or of a deleted topic](bugs/bug-TF1b-a-read-names-the-home-partitions-offset.md)
 - [TF2. A number in a JSON input passed for a constant of an enum whose codes are text](bugs/bug-TF2-number-for-an-enum-with-codes.md)
@@ -859,6 +863,7 @@
 - [TG1. A null in JSON state came back as its field's default](bugs/bug-TG1-null-that-came-back-as-a-default.md)
 - [TG1b. An added erasure still wipes keys that were deleted and created again](bugs/bug-TG1b-an-added-erasure-wipes-a-key-that-came-back.md)
 - [TG2. A job's own function for late events could change the row that a join got](bugs/bug-TG2-own-late-function-changed-the-row.md)
+- [TG2b. A lookup that moves to another stage gives its backlog the latest rows](bugs/bug-TG2b-a-moved-lookup-takes-its-backlog-for-a-backfill.md)
 - [TG3. Late rows took a flow's branches in another order, and blocked a sound job](bugs/bug-TG3-late-rows-in-the-order-of-the-joins.md)
 - [TG3b, TG4b. A job that ends at a time loses the keys of a compacted topic](bugs/bug-TG3b-an-end-at-a-time-loses-compacted-keys.md)
 - [TG4. A number in a JSON input passed for a constant of an enum whose codes are letters](bugs/bug-TG4-number-for-an-enum-with-letters.md)
