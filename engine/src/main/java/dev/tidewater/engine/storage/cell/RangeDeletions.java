@@ -104,14 +104,16 @@ public final class RangeDeletions {
 
     /** The names of the cells that store the union, in order. */
     public List<byte[]> names() {
-        return union().stream()
-                .map(stretch -> new ByteWriter(64)
-                        .write(START)
-                        .writeSized(stretch.from())
-                        .write(stretch.until())
-                        .toArray())
-                .sorted(CellNames::compare)
-                .toList();
+        List<byte[]> names = new ArrayList<>();
+        for (Stretch stretch : union()) {
+            names.add(new ByteWriter(64)
+                    .write(START)
+                    .writeSized(stretch.from())
+                    .write(stretch.until())
+                    .toArray());
+        }
+        names.sort(CellNames::compare);
+        return names;
     }
 
     private void put(byte[] from, byte[] until, int age) {

@@ -320,7 +320,10 @@ public record SourcePosition(
     }
 
     long watermarkOf(int hash) {
-        return highestWatermark(lead -> lead.slice().contains(hash));
+        // Every timer asks, and there are seldom leads.
+        return leads.isEmpty()
+                ? watermark
+                : highestWatermark(lead -> lead.slice().contains(hash));
     }
 
     private long highestWatermark(Predicate<SlicePosition> counts) {

@@ -19,7 +19,9 @@ class SortedPages {
     /** The tree's node, and bounds that no other key shares. */
     private static final int TREE_BYTES_PER_PAGE = 96;
 
+    /** Once there is a tree, it holds only the two pages that were last found there, as long as they are in it. */
     private CachedPage[] array;
+
     private @Nullable TreeMap<byte[], CachedPage> tree;
     private int count;
 
@@ -47,8 +49,7 @@ class SortedPages {
 
     final @Nullable CachedPage covering(byte[] name) {
         if (tree != null) {
-            CachedPage page = valueOf(tree.floorEntry(name));
-            return page != null && CellNames.compare(name, page.until) < 0 ? page : null;
+            return coveringIn(tree, name);
         }
         for (int places = recentPlaces; places != 0; places >>>= Byte.SIZE) {
             CachedPage page = at((places & 0xFF) - 1);
@@ -62,6 +63,24 @@ class SortedPages {
         }
         recentPlaces = recentPlaces << Byte.SIZE | place;
         return array[place - 1];
+    }
+
+    /** A row of timers, like any queue, is written at its two ends. */
+    private @Nullable CachedPage coveringIn(TreeMap<byte[], CachedPage> pages, byte[] name) {
+        for (CachedPage recent : array) {
+            if (recent != null && recent.covers(name)) {
+                return recent;
+            }
+        }
+        CachedPage page = valueOf(pages.floorEntry(name));
+        if (page == null || CellNames.compare(name, page.until) >= 0) {
+            return null;
+        }
+        if (array[0] != null) {
+            array[1] = array[0];
+        }
+        array[0] = page;
+        return page;
     }
 
     /** For {@link KeyTable#warm}. The result means nothing. */
@@ -105,7 +124,7 @@ class SortedPages {
             for (int i = 0; i < count; i++) {
                 tree.put(array[i].from, array[i]);
             }
-            array = new CachedPage[0];
+            array = new CachedPage[2];
             recentPlaces = 0;
             growth += count * TREE_BYTES_PER_PAGE;
         }
@@ -151,7 +170,12 @@ class SortedPages {
     /** Returns how many bytes that frees. */
     int remove(CachedPage page) {
         if (tree != null) {
-            tree.remove(page.from);
+            CachedPage removed = tree.remove(page.from);
+            for (int i = 0; i < array.length; i++) {
+                if (array[i] == removed) {
+                    Arrays.fill(array, i, i + 1, null);
+                }
+            }
             count--;
             return page.footprint() + TREE_BYTES_PER_PAGE;
         }

@@ -72,7 +72,9 @@ public final class WriteSet {
     /** Encodes the writes as cells, with their deletions. */
     public void writeTo(CellWriter cells) {
         if (!deletions.isEmpty()) {
-            deletions.names().forEach(name -> cells.add(name, name.length, name, 0, 0));
+            for (byte[] name : deletions.names()) {
+                cells.add(name, name.length, name, 0, 0);
+            }
         }
         for (int i = 0; i < size(); i++) {
             writeTo(cells, i);
