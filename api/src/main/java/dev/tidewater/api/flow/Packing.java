@@ -74,10 +74,7 @@ final class Packing {
 
         @Override
         public byte[] encode(Either<L, R> either) {
-            // Not a fold, whose two functions would be allocated for every record.
-            return either instanceof Either.Left<L, R> it
-                    ? tagged(false, left.encode(it.value()))
-                    : tagged(true, right.encode(((Either.Right<L, R>) either).value()));
+            return either.fold(value -> tagged(false, left.encode(value)), value -> tagged(true, right.encode(value)));
         }
 
         @Override
