@@ -76,6 +76,9 @@ class DenseBlockTest {
         DenseBlock.read(new ByteReader(stored), content, content.length);
 
         assertThat(content).isEqualTo(groups);
+        assertThat(HexFormat.of().formatHex(denseOf(groups)))
+                .isEqualTo("1e2a4878dc016b5f00066d0000000000060700000009050101060701ff0209" + "8908e401"
+                        + "02fe03fd04fc05fb06fa07f908f809f7" + "0406080a0c0e1012" + "00");
     }
 
     @Test
@@ -86,7 +89,7 @@ class DenseBlockTest {
                 .array();
 
         assertThat(bytesPerCell(values, false)).isBetween(20.0, 21.0);
-        assertThat(bytesPerCell(values, true)).isBetween(11.0, 12.0);
+        assertThat(bytesPerCell(values, true)).isBetween(10.0, 11.0);
     }
 
     @Test
