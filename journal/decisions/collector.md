@@ -46,7 +46,7 @@ ZGC times its cycles by the recent rate of allocation, and a move multiplies tha
 it; tuned G1 took 12 to 23% beside it. ZGC's heap also gets no huge pages unless the kernel allows them for shared memory.
 
 ## Chosen
-**G1, tuned, with compact headers, on any number of cores.** We had expected ZGC to win. It has the better calm second, but
+**G1, tuned, with compact headers, on any number of cores.** [Its young generation and refinement changed later](the-jvms-share.md). We had expected ZGC to win. It has the better calm second, but
 no better rescale, for a quarter more CPU and 100 to 200 MB that a small machine needs as page cache; and it fails by
 stalling just when a move begins. With cores and memory to spare it is a fair choice:
 `TIDEWATER_WORKER_OPTS="-XX:+UseZGC -XX:MaxTenuringThreshold=14"`.

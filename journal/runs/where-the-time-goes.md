@@ -239,10 +239,4 @@ None of the three workers had left when the load ended a minute later, since [a 
 3. **A host that withholds 30 to 50%** is too slow for a hard move, and no such worker was replaced during one. Such machines are also the long tail of the fleet's copies.
 4. **A restart of everything** waits half a minute for the controller's search of the outputs.
 
-Later runs have the same tables for [a tenth in three zones](a-tenth-in-three-zones.md) and for [workers with a million meters](a-worker-with-50-gb.md#third-run).
-
-## The cost of a miss
-**The question.** At `00a6ff5ef`, where does a worker's processor time go in the bad seconds of bills, bursts, a herd, and readings that each open a quarter hour? How much of it is the JVM's and the scheduler's?
-And once misses are cheaper, does a rescale keep the 500 ms? One machine cannot tell, since its cores are faster, its memory holds every file, and its disk is shared.
-
-**The smallest cluster that answers it** is a fortieth of the fleet again. Each load gets a fleet of its own, so that it is that job's first move.
+Later runs have the same tables for [the cost of a miss](the-cost-of-a-miss.md), for [a tenth in three zones](a-tenth-in-three-zones.md) and for [workers with a million meters](a-worker-with-50-gb.md#third-run).
