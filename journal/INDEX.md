@@ -161,6 +161,7 @@
 - [The cut at which a graph closes](decisions/the-closing-cut.md)
 - [The controller's thresholds, in one place](decisions/the-controllers-thresholds.md)
 - [The cut of a growth](decisions/the-cut-of-a-growth.md)
+- [What the JVM and the scheduler take](decisions/the-jvms-share.md)
 - [The leader of thousands of workers](decisions/the-leader-of-thousands.md)
 - [The order of a row's changes](decisions/the-order-of-a-rows-changes.md)
 - [A table's past is recorded](decisions/the-past-of-a-table.md)
@@ -236,6 +237,7 @@
 - [Shards and saved working sets under faults](runs/shards-under-faults.md)
 - [Failures of the shop job under operations](runs/shop-failures.md)
 - [An hour on crowded cores, and a quarter of an hour with no store](runs/soak-and-store-outage.md)
+- [The cost of a miss, at one worker's true share](runs/the-cost-of-a-miss.md)
 - [The fleet on separate machines](runs/the-fleet-on-separate-machines.md)
 - [The main job, before and after the features for a Kafka shop](runs/the-main-job-after-the-kafka-features.md)
 - [The next fleet, on one machine](runs/the-next-fleet-on-one-machine.md)
