@@ -862,6 +862,7 @@
 - [TF3b, TF4b. The trial of a serde passed keys whose order differs in each JVM](bugs/bug-TF3b-a-serdes-trial-proved-nothing.md)
 - [TF4. After three growths, `copy-unread --key-order partitions` still reordered the events of a few keys](bugs/bug-TF4-three-growths-and-few-keys.md)
 - [TF5. A missing primitive could be read as 0 if its class had a setter or a creator](bugs/bug-TF5-missing-primitive-beside-a-setter.md)
+- [TF5b. With keys from a registry, or in a join, a read cannot show that it has a client's write](bugs/bug-TF5b-registry-keys-name-an-internal-offset.md)
 - [TF6. An export could not be imported if one stage had abandoned a name that another keeps](bugs/bug-TF6-import-with-a-shared-abandoned-name.md)
 - [TF6b. Long map keys with a shared prefix exhaust the heap in a merge or a flush](bugs/bug-TF6b-a-merge-expands-a-whole-batch.md)
 - [TF7. A job from an imported export adopted a grown output unasked](bugs/bug-TF7-import-adopts-a-grown-output.md)

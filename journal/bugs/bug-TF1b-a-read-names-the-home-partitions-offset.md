@@ -20,7 +20,7 @@ Letting a partition's newest record win in place of its highest would have been 
 
 **TF7b.** At level 3, after a shrink in a backlog, a read had records beyond its offset. The keys that were ahead had no offsets of their own, and took those of the others. If an earlier owner has left none, a range now names none until it has passed its leads. `belowLevelFourKeysThatAreAheadAfterAMergeNameNoOffsetOfTheOthers` shows that.
 
-**Keys from a registry.** The same test found that a `Pipeline`'s stage for such keys names an internal topic's offset, although the job has no `keyBy`. So does a join. Their records do not carry the sender's place, so those stages cannot tell a client that its write has arrived. The manual had named only `keyBy`. Such an answer has no `partition`, so a client that compares it is never misled. One that compares offsets alone, as that test's script does, still is.
+Keys from a registry, and joins, still name an internal offset, which is [TF5b](bug-TF5b-registry-keys-name-an-internal-offset.md).
 
 ## Test
 `SentOffsetsTest.anAnswerNamesTheKeysNewPartitionOnceTheTopicHasGrown` and `alsoIfTheStageIsThenFarBehindItsFront`.

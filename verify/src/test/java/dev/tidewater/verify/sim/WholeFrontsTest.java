@@ -28,7 +28,7 @@ class WholeFrontsTest extends StagedCounts {
     private static final ValueSpec<Long> COUNT = new ValueSpec<>("count", Codecs.LONG);
 
     /** A stage with such keys keeps no state, and has no front. */
-    private record OfSeveralSchemas() implements Codec<String> {
+    record OfSeveralSchemas() implements Codec<String> {
         @Override
         public byte[] encode(String key) {
             return Spellings.ANY_CASE.encode(key);
