@@ -79,3 +79,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - A `join` tells a stall of Kafka's followers from a distant broker by the times of its answers (`ConfirmedEnds`). Only a script on real processes shows that, and it may fail under load.
 - By reading, a change of the graph can still give later broadcast rows if an input feeds the table of a `join`, and also leads to a lookup by another way. It must work on until the join has finished, so the common turn does not limit it ([HL1](bug-HL1-later-rows-after-a-change-of-the-graph.md)).
 - Just as the controller came back after a full stop, one event behind a `keyBy` saw a broadcast row from 1.2 s later. That happened once on 00a6ff5ef and once after the fix of [TE5b](bug-TE5b-two-small-errors-add-up.md), on a busy machine, each time with a clock 300 ms off. It did not repeat, and was not traced.
+- In an outside test of 7ed8bc4dd on overloaded cores, a job with slow calls had its input grown, was rescaled and lost a worker. In two of four runs it never caught up, and reported stalled reads.
+- In the same test, an import that added a join gave its backlog the latest rows, 236 of 360, in one run.
+- By reading, a function that catches `Throwable` around a read of state, and tries again without end, would loop. The engine unwinds a call by a throw, and now does so at most early misses too.

@@ -13,3 +13,14 @@ The reader is a model that wrote none of these. It judged them from their diffs 
 [Its page](../bugs/bug-FJ1-stamps-overrule-a-growth-in-a-gap.md) says that nothing parts a new producer whose clock is behind from a sound one beside a producer that has not heard of the growth. That holds for plain and idempotent producers. The two logs can be equal in every offset, timestamp, id and sequence number. An id shows at most when its producer began, and the time of the growth would not help either, since the old producer may write to the old partition after it.
 
 It does not hold for transactional producers. A broker stamps each commit marker, so those give an order that no sender's clock has a part in. The engine does not use them. So the case stays an open bug, and cannot be stated as a limit for all senders.
+
+## The checks of lookups
+This reader is another model, which wrote none of them and ran none.
+
+| check | the change | verdict |
+| --- | --- | --- |
+| `RowRules`, for wrong clocks | Later rows in a gap are excused only behind a `keyBy`, and [WC1](../bugs/bug-WC1-a-slow-worker-cannot-order-a-gap.md) stands behind that. | Stricter than on 00a6ff5ef. It is wider than WC1, which needs a slow worker and not just any wrong clock. |
+| `RowRules.awaitsAnUnseenGrowth` | A timer's later row is excused only if its event lies in a gap, and before a growth in that gap. | Stricter than AU1b's excuse. Accepted, since no log says when the topic grew. |
+| `GapsInTheTicksTest.alsoIfTheInputGrows` | An expected failure became an assertion, which leaves out the reminders of the last round before the stop. | Accepted. No event fires those until the gap's first, so they are late without any stop too. |
+| `GapsInTheTicksTest.alsoIfItIsFarAway` | Kafka is 130 ms away, and not 110. A new test keeps 110 ms, and allows rows from under a second later. | Weaker at 110 ms, where it had passed by its timing. The new bound is the promise for a narrow window. |
+| `HeldThroughAChangeTest` | At level 4 a change of the graph now waits for a blocked sender, so the test mends that sender first. | Stricter on the rows, which were HL1's expected failure. While the table is busy, a new graph can no longer be the cure of such a sender. |
