@@ -4,6 +4,7 @@ import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +67,7 @@ class SortedPages {
     }
 
     /** A row of timers, like any queue, is written at its two ends. */
-    private @Nullable CachedPage coveringIn(TreeMap<byte[], CachedPage> pages, byte[] name) {
+    private @Nullable CachedPage coveringIn(NavigableMap<byte[], CachedPage> pages, byte[] name) {
         for (CachedPage recent : array) {
             if (recent != null && recent.covers(name)) {
                 return recent;
