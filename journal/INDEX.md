@@ -161,6 +161,7 @@
 - [The cut at which a graph closes](decisions/the-closing-cut.md)
 - [The controller's thresholds, in one place](decisions/the-controllers-thresholds.md)
 - [The cut of a growth](decisions/the-cut-of-a-growth.md)
+- [What the JVM and the scheduler take](decisions/the-jvms-share.md)
 - [The leader of thousands of workers](decisions/the-leader-of-thousands.md)
 - [The order of a row's changes](decisions/the-order-of-a-rows-changes.md)
 - [A table's past is recorded](decisions/the-past-of-a-table.md)
@@ -237,6 +238,7 @@
 - [Shards and saved working sets under faults](runs/shards-under-faults.md)
 - [Failures of the shop job under operations](runs/shop-failures.md)
 - [An hour on crowded cores, and a quarter of an hour with no store](runs/soak-and-store-outage.md)
+- [The cost of a miss, at one worker's true share](runs/the-cost-of-a-miss.md)
 - [The fleet on separate machines](runs/the-fleet-on-separate-machines.md)
 - [The main job, before and after the features for a Kafka shop](runs/the-main-job-after-the-kafka-features.md)
 - [The next fleet, on one machine](runs/the-next-fleet-on-one-machine.md)
@@ -1010,6 +1012,7 @@
 - [W1. A reader's key can make a trusting codec exhaust a node's heap](bugs/bug-W1-readers-key-reaches-the-codec.md)
 - [W251. A skip of all late records dropped those that the dead letters could have taken](bugs/bug-W251-late-records-dropped-by-a-skip.md)
 - [W252. Records with no Kafka timestamp went to a window of 1969](bugs/bug-W252-records-of-1969.md)
+- [WC1. On a worker whose clock is slow, a gap's events get later rows behind a `keyBy`](bugs/bug-WC1-a-slow-worker-cannot-order-a-gap.md)
 - [WD1. Writing a large broadcast table again blocks a job that keeps up](bugs/bug-WD1-reloading-a-broadcast-table-blocks-the-job.md)
 - [WD2. A wide job falls ever further behind if its broadcast table changes often](bugs/bug-WD2-a-wide-job-falls-behind-a-busy-table.md)
 - [WD3. After a full restart, a sound record became a dead letter](bugs/bug-WD3-timing-decides-a-records-size.md)
