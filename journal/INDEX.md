@@ -164,6 +164,7 @@
 - [What the JVM and the scheduler take](decisions/the-jvms-share.md)
 - [The leader of thousands of workers](decisions/the-leader-of-thousands.md)
 - [The order of a row's changes](decisions/the-order-of-a-rows-changes.md)
+- [What the fixes after 47b3386f1 cost an ordinary event](decisions/the-ordinary-event.md)
 - [A table's past is recorded](decisions/the-past-of-a-table.md)
 - [The protocol's corner cases](decisions/the-protocols-corner-cases.md)
 - [A broadcast lookup goes by timestamps only when it is behind](decisions/the-time-of-a-broadcast-lookup.md)
@@ -212,6 +213,7 @@
 - [What the fixes after `6bfbb9f` cost](runs/cost-of-the-fixes.md)
 - [Benchmarks of builds up to `f82a90be`](runs/earlier-benchmarks.md)
 - [Scale, in builds before release 0.1](runs/earlier-scale.md)
+- [An event's cost, against 47b3386f1](runs/events-against-47b3386f1.md)
 - [Faults on separate machines](runs/faults-on-separate-machines.md)
 - [A fifth reading of the changes since `f82a90be`](runs/fifth-reading-after-f82a90be.md)
 - [The figures of 0.3.0](runs/figures-of-0.3.0.md)
