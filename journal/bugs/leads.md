@@ -79,3 +79,4 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - A `join` tells a stall of Kafka's followers from a distant broker by the times of its answers (`ConfirmedEnds`). Only a script on real processes shows that, and it may fail under load.
 - By reading, a change of the graph can still give later broadcast rows if an input feeds the table of a `join`, and also leads to a lookup by another way. It must work on until the join has finished, so the common turn does not limit it ([HL1](bug-HL1-later-rows-after-a-change-of-the-graph.md)).
 - Just as the controller came back after a full stop, one event behind a `keyBy` saw a broadcast row from 1.2 s later. That happened once on 00a6ff5ef and once after the fix of [TE5b](bug-TE5b-two-small-errors-add-up.md), on a busy machine, each time with a clock 300 ms off. It did not repeat, and was not traced.
+- `simulate --job TWINS --trait LOOKUP_BY_A_TIMER --seed 415` fails alike on 00a6ff5ef and after its fixes. At level 2, an event of the first backlog sees a broadcast row from 6.6 s later. Probably a window's timer saw the latest table, as it may at that level, and raised its key's floor, which `RowRules` does not allow for. It was not traced.
