@@ -161,6 +161,7 @@
 - [The cut at which a graph closes](decisions/the-closing-cut.md)
 - [The controller's thresholds, in one place](decisions/the-controllers-thresholds.md)
 - [The cut of a growth](decisions/the-cut-of-a-growth.md)
+- [What the JVM and the scheduler take](decisions/the-jvms-share.md)
 - [The leader of thousands of workers](decisions/the-leader-of-thousands.md)
 - [The order of a row's changes](decisions/the-order-of-a-rows-changes.md)
 - [A table's past is recorded](decisions/the-past-of-a-table.md)
@@ -237,6 +238,7 @@
 - [Shards and saved working sets under faults](runs/shards-under-faults.md)
 - [Failures of the shop job under operations](runs/shop-failures.md)
 - [An hour on crowded cores, and a quarter of an hour with no store](runs/soak-and-store-outage.md)
+- [The cost of a miss, at one worker's true share](runs/the-cost-of-a-miss.md)
 - [The fleet on separate machines](runs/the-fleet-on-separate-machines.md)
 - [The main job, before and after the features for a Kafka shop](runs/the-main-job-after-the-kafka-features.md)
 - [The next fleet, on one machine](runs/the-next-fleet-on-one-machine.md)
@@ -420,6 +422,7 @@
 - [FC3. A leader that dies in a savepoint can stop a job for several timeouts](bugs/bug-FC3-a-leader-that-dies-in-a-savepoint-stops-the-job.md)
 - [FC4. A backdated change beats a later one if it is read last](bugs/bug-FC4-a-backdated-change-wins-if-it-is-read-last.md)
 - [FJ1. Across a growth in a gap, a sender's last change loses if its timestamp goes back](bugs/bug-FJ1-stamps-overrule-a-growth-in-a-gap.md)
+- [FJ2. After a restore, a backdated change loses to one that is in the savepoint](bugs/bug-FJ2-a-backdated-change-loses-to-a-saved-one.md)
 - [FJ3. With the topic of ticks missing, a backlog moved at 0.6 MB/s](bugs/bug-FJ3-a-missing-topic-of-ticks-slows-a-backlog.md)
 - [FK1. A range's other keys wait while a join by foreign key sends a large change](bugs/bug-FK1-other-keys-wait-for-a-large-change.md)
 - [FK2. In a re-keyed stage, the watermark went back after a late event](bugs/bug-FK2-a-late-event-raised-the-watermark.md)
@@ -860,6 +863,7 @@
 - [TF4. After three growths, `copy-unread --key-order partitions` still reordered the events of a few keys](bugs/bug-TF4-three-growths-and-few-keys.md)
 - [TF5. A missing primitive could be read as 0 if its class had a setter or a creator](bugs/bug-TF5-missing-primitive-beside-a-setter.md)
 - [TF6. An export could not be imported if one stage had abandoned a name that another keeps](bugs/bug-TF6-import-with-a-shared-abandoned-name.md)
+- [TF6b. Long map keys with a shared prefix exhaust the heap in a merge or a flush](bugs/bug-TF6b-a-merge-expands-a-whole-batch.md)
 - [TF7. A job from an imported export adopted a grown output unasked](bugs/bug-TF7-import-adopts-a-grown-output.md)
 - [TG1. A null in JSON state came back as its field's default](bugs/bug-TG1-null-that-came-back-as-a-default.md)
 - [TG1b. An added erasure still wipes keys that were deleted and created again](bugs/bug-TG1b-an-added-erasure-wipes-a-key-that-came-back.md)

@@ -182,7 +182,7 @@ final class SstReader {
         return names.startOf(absent);
     }
 
-    /** Hears that it has been read in vain. A filter never pushes out another, since a segment's is large and fills slowly. */
+    /** Hears that it has been read in vain. */
     void learnLastBlocks() {
         if (lastDirectory == null || !PrefixFilter.isWorthLearning(lastBlocks.getFirst())) {
             return;
@@ -191,7 +191,7 @@ final class SstReader {
         PrefixFilter filter = prefixFilters.peek(place).orElse(null);
         if (filter == null) {
             long bytes = PrefixFilter.memoryBytes(lastDirectory);
-            if (!prefixFilters.hasRoomFor(bytes)) {
+            if (!prefixFilters.admits(bytes)) {
                 return;
             }
             filter = new PrefixFilter(lastDirectory);
@@ -206,9 +206,11 @@ final class SstReader {
         return placeOf(segmentPosition, PrefixFilter.class);
     }
 
-    /** For what {@link #blocks} will soon be asked, of a layer that is on the disk. */
+    /** For what {@link #blocks} will soon be asked. That can wait for the disk, so the loop leaves it out. */
     void announce(BlockIndex directory, Parts parts, int wantedBytes) {
-        copies.announce(layer.run(), extentOf(directory, limit(directory, parts, wantedBytes)));
+        if (onLoop == null) {
+            copies.announce(layer.run(), extentOf(directory, limit(directory, parts, wantedBytes)));
+        }
     }
 
     private List<Block> findBlocks(BlockIndex directory, Parts batch, Extent extent) throws IOException {
@@ -269,7 +271,9 @@ final class SstReader {
         for (int part = batch.from(); part < batch.until(); part++) {
             long position = directory.position(part);
             int length = (int) (directory.position(part + 1) - position);
-            blocks.add(BlockFormat.read(bytes, offset, length, layer.run().id(), position));
+            Block block = BlockFormat.read(bytes, offset, length, layer.run().id(), position);
+            // A lookup's one block serves its neighbours too. A scan's blocks could fill the heap.
+            blocks.add(length == bytes.length ? block.expanded() : block);
             offset += length;
         }
         return blocks;
