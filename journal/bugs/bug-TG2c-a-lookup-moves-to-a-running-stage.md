@@ -3,7 +3,7 @@
 **Open.** Wrong answer, while the job is healthy. It is what the fix of [TG2b](bug-TG2b-a-moved-lookup-takes-its-backlog-for-a-backfill.md) leaves, and was found by reading that fix.
 
 ## How it shows
-An upgrade gives a stage that the job keeps a broadcast table which only another stage has read. That stage takes all that was sent before then for a backfill.
+An upgrade gives a stage that the job keeps a broadcast table which only another stage has read. That stage takes all that was sent before then for a backfill. So does a new stage to which a new input sends as well ([FT2b](bug-FT2b-a-new-flow-inherits-a-tables-past.md)).
 
 ## Cause
 Its ranges go on from their own checkpoints, which have no record of the table. The leader can add one only to a checkpoint that it makes itself.

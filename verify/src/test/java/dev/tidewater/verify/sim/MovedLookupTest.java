@@ -47,12 +47,38 @@ class MovedLookupTest {
                 "TG2c", "trip3 12", () -> assertThat(job.bills).containsExactlyInAnyOrderElementsOf(fares));
     }
 
-    private void changeWithABacklog(Job first, Job next) {
-        job = new StagedChange(first, first);
+    /** Kafka may long have removed the rows of its time. */
+    @Test
+    void aNewInputsHistoryIsABackfillBehindAKeyByToo() {
+        Pipeline pipeline = new Pipeline();
+        priced(pipeline.from(Job.reading(TRIPS, Codecs.STRING, Codecs.STRING))).to(BILLS);
+        priced(through(pipeline.from(Job.reading("rides", Codecs.STRING, Codecs.STRING)), 0, 1))
+                .to(BILLS);
+        Job next = pipeline.job();
+        start(pricingBehind(0, 0), next);
+        job.send("rides", "key", "ride");
+        sendTrips(30);
+
+        job.offer(next, List.of(), InputStarts.NONE, List.of("new1", "new2"));
+        job.await("the ride's fare", () -> job.bills.size() > fares.size());
+
+        assertThat(job.bills).contains("ride 32");
+    }
+
+    private void start(Job first, Job widest) {
+        job = new StagedChange(first, widest);
         job.cluster.pinFeatureLevel(4);
         job.start(2);
         job.world.timeline().runFor(10 * SECONDS);
         sendTrips(3);
+    }
+
+    private static Flow<String, String> priced(Flow<String, String> trips) {
+        return trips.join(RATES, _ -> "rate", (trip, rate) -> trip + " " + rate.orElse("none"));
+    }
+
+    private void changeWithABacklog(Job first, Job next) {
+        start(first, first);
         job.offer(next, List.of(), InputStarts.NONE, List.of("new1", "new2"));
         job.await("the change", job::hasChanged);
 
@@ -77,9 +103,7 @@ class MovedLookupTest {
     private static Job pricingBehind(int before, int keyBys) {
         Pipeline pipeline = new Pipeline();
         Flow<String, String> trips = pipeline.from(Job.reading(TRIPS, Codecs.STRING, Codecs.STRING));
-        Flow<String, String> priced =
-                through(trips, 0, before).join(RATES, _ -> "rate", (trip, rate) -> trip + " " + rate.orElse("none"));
-        through(priced, before, keyBys).to(BILLS);
+        through(priced(through(trips, 0, before)), before, keyBys).to(BILLS);
         return pipeline.job();
     }
 

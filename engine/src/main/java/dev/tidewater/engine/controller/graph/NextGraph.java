@@ -51,7 +51,8 @@ record NextGraph(Job job, JobSchema schema, int version, GraphDiff diff, InputSu
             LongUnaryOperator watermark = closing -> keepsTime ? Math.max(closing, first) : first;
             for (int index = 0; index < added.input().partitions(); index++) {
                 Epoch epoch = new Epoch(state.nextEpoch() + starts.size());
-                starts.add(lookups.passTo(code, added.startOf(index, epoch, Range.whole(nextId++), watermark)));
+                Checkpoint start = added.startOf(index, epoch, Range.whole(nextId++), watermark);
+                starts.add(lookups.passTo(job, code, start, this::goesOn));
             }
         }
         int droppedIds =
@@ -67,6 +68,11 @@ record NextGraph(Job job, JobSchema schema, int version, GraphDiff diff, InputSu
                 old.hasCanonicalKeys(),
                 old.until());
         return new ControlEvent.GraphChanged(layout, starts, state.provenance().carriedOverTo(schema));
+    }
+
+    private boolean goesOn(Stage<?, ?> input) {
+        return diff.ownerOfRangesFor(input.name()).isPresent()
+                || diff.replacements().resumes(input.name());
     }
 
     /** The offsets of a dropped stage mean nothing in a topic that has been created again. */

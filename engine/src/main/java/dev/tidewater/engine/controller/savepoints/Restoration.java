@@ -38,10 +38,12 @@ import dev.tidewater.engine.storage.schema.Vouching;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -189,6 +191,11 @@ public final class Restoration {
             LeaderContext context, Origin origin, Savepoint savepoint, JobTopology found, List<Checkpoint> parts) {
         JobTopology layout = ErasureLoads.noteIn(TurnStages.noteIn(found, parts), context.job(), savepoint, parts);
         MovedLookups lookups = new MovedLookups(layout, parts);
+        Set<Integer> withAPast = parts.stream()
+                .filter(MovedLookups::hasLookedUp)
+                .map(part -> layout.stageOf(part.range().partition()))
+                .collect(Collectors.toSet());
+        Predicate<Stage<?, ?>> goesOn = input -> withAPast.contains(layout.numberOf(input.name()));
         List<Checkpoint> starts = new ArrayList<>();
         for (Checkpoint part : cutBetweenGrains(
                 parts,
@@ -200,7 +207,9 @@ public final class Restoration {
             Stage<?, ?> stage =
                     context.job().stages().get(layout.stageOf(part.range().partition()));
             starts.add(Checkpoint.inherit(
-                    new Epoch(starts.size() + 1L), part.range(), List.of(lookups.passTo(stage, placed))));
+                    new Epoch(starts.size() + 1L),
+                    part.range(),
+                    List.of(lookups.passTo(context.job(), stage, placed, goesOn))));
         }
         LOG.info("Creating {} from savepoint {}", layout.instance(), savepoint.id());
         context.decisions()

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.controller.tables;
 
 import dev.tidewater.api.BroadcastTable;
+import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
@@ -9,6 +10,7 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * A range takes the events from before it began to read a broadcast table for a backfill. So a stage that begins to read one which another has
@@ -35,11 +37,14 @@ public final class MovedLookups {
         return slowest;
     }
 
-    /** @param start of a range of that stage */
-    public Checkpoint passTo(Stage<?, ?> stage, Checkpoint start) {
+    /**
+     * @param start of a range of that stage
+     * @param goesOn whether the stage of an input reads on from where the job has stopped. All that another has had so far is a backfill, whose
+     *     rows the table may no longer have
+     */
+    public Checkpoint passTo(Job job, Stage<?, ?> stage, Checkpoint start, Predicate<Stage<?, ?>> goesOn) {
         BroadcastPast past = pastOf(start);
-        // All that a new input has had so far is a backfill.
-        if (!stage.isInternal() && past.sinceMillis() == 0) {
+        if (!doAllInputsOf(job, stage, goesOn) || (!stage.isInternal() && !hasLookedUp(start))) {
             return start;
         }
         for (BroadcastTable<?, ?> table : stage.broadcastTables()) {
@@ -49,6 +54,17 @@ public final class MovedLookups {
             }
         }
         return past.equals(pastOf(start)) ? start : start.withBroadcastPast(Optional.of(past));
+    }
+
+    /** Whether its range has read a table, or sent to a stage that does. */
+    public static boolean hasLookedUp(Checkpoint part) {
+        return pastOf(part).sinceMillis() != 0;
+    }
+
+    private static boolean doAllInputsOf(Job job, Stage<?, ?> stage, Predicate<Stage<?, ?>> goOn) {
+        return stage.isInternal()
+                ? job.sendersTo(stage).stream().allMatch(sender -> doAllInputsOf(job, sender, goOn))
+                : goOn.test(stage);
     }
 
     private static Optional<Checkpoint> slowestIn(String topic, List<Checkpoint> parts) {
