@@ -164,6 +164,7 @@
 - [What the JVM and the scheduler take](decisions/the-jvms-share.md)
 - [The leader of thousands of workers](decisions/the-leader-of-thousands.md)
 - [The order of a row's changes](decisions/the-order-of-a-rows-changes.md)
+- [What the fixes after 47b3386f1 cost an ordinary event](decisions/the-ordinary-event.md)
 - [A table's past is recorded](decisions/the-past-of-a-table.md)
 - [The protocol's corner cases](decisions/the-protocols-corner-cases.md)
 - [A broadcast lookup goes by timestamps only when it is behind](decisions/the-time-of-a-broadcast-lookup.md)
@@ -212,6 +213,7 @@
 - [What the fixes after `6bfbb9f` cost](runs/cost-of-the-fixes.md)
 - [Benchmarks of builds up to `f82a90be`](runs/earlier-benchmarks.md)
 - [Scale, in builds before release 0.1](runs/earlier-scale.md)
+- [An event's cost, against 47b3386f1](runs/events-against-47b3386f1.md)
 - [Faults on separate machines](runs/faults-on-separate-machines.md)
 - [A fifth reading of the changes since `f82a90be`](runs/fifth-reading-after-f82a90be.md)
 - [The figures of 0.3.0](runs/figures-of-0.3.0.md)
@@ -438,6 +440,7 @@
 - [FR2. The note of a row's last change could make a later change lose](bugs/bug-FR2-a-note-outlives-its-reading.md)
 - [FR5b. A backdated change that follows within 20 ms can lose](bugs/bug-FR5b-two-ranges-race-with-a-rows-changes.md)
 - [FT2. Imported held records came after their keys' later events](bugs/bug-FT2-imported-held-records-come-late.md)
+- [FT2b. A new input's lookup behind a `keyBy` stops for `order-join`](bugs/bug-FT2b-a-new-flow-inherits-a-tables-past.md)
 - [FY2. A hand-written stage waits at a key's unread field even if it uses neither the key nor state](bugs/bug-FY2-a-stateless-function-waits-at-a-key.md)
 - [FY5. If the workers are upgraded before the controllers, a later change of a JSON key's bytes is not refused](bugs/bug-FY5-no-prints-if-workers-are-upgraded-first.md)
 - [FY8. The check of a key's unread fields blocked two kinds of sound job](bugs/bug-FY8-the-check-of-key-fields-blocks-sound-jobs.md)

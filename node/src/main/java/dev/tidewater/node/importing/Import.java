@@ -24,6 +24,7 @@ import dev.tidewater.engine.storage.schema.CodecHistory;
 import dev.tidewater.engine.storage.schema.ExampleValues;
 import dev.tidewater.engine.storage.schema.GraphDiff;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.wire.FeatureLevels;
@@ -291,7 +292,7 @@ public final class Import {
         List<JobSchema> schemas =
                 EarlierWriters.with(Code.of(plan.job(), "", List.of()).schema(), source.writers(), stages.values());
         List<Savepoint.Input> inputs =
-                stages.values().stream().map(start::inputOf).toList();
+                stages.values().stream().map(stage -> inputOf(stage, source, start)).toList();
         requireSoundGraph(source, start);
         SstSorter.Uploader uploader = upload -> uploads.submit(0, upload::run);
         Map<Integer, List<Checkpoint>> parts = new ConcurrentHashMap<>();
@@ -355,6 +356,24 @@ public final class Import {
         if (obstacle.isPresent()) {
             throw new ProblemException("this code cannot go on from the export's offsets: " + obstacle.get());
         }
+    }
+
+    /** An added table's deletions may be older than the exported state, so the job that starts must know that it is new. */
+    private Savepoint.Input inputOf(StageLayout layout, Source source, StartPositions start) {
+        Savepoint.Input input = start.inputOf(layout);
+        boolean isAddedTable = layout.stage().readsVersions() && isAddedToAnExport(layout.stage(), source, start);
+        return isAddedTable ? input.withPast(input.past().withBegun(false)) : input;
+    }
+
+    /** An export's ranges tell, if they are used, and otherwise the code that wrote it. */
+    private boolean isAddedToAnExport(Stage<?, ?> stage, Source source, StartPositions start) {
+        if (plan.job().stages().stream().anyMatch(start::goesOn)) {
+            return !start.goesOn(stage);
+        }
+        JobSchema own = JobSchema.of(plan.job(), List.of());
+        return !source.writers().isEmpty()
+                && source.writers().stream()
+                        .noneMatch(writer -> KeyLayouts.relaidAs(own, writer).stageNames().contains(stage.name()));
     }
 
     private LongSummaryStatistics watermarksOf(String name, StartPositions start) {

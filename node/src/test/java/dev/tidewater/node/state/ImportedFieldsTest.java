@@ -410,6 +410,35 @@ class ImportedFieldsTest {
     }
 
     @Test
+    void aTableCountsAsAddedIfTheExportedJobLackedItWhateverGivesTheOffsets() throws IOException {
+        Job before = erasing(false);
+        Job after = erasing(true);
+        String without = export(write(before, range("in", 0, 0) + range("f", 0, 0), Set.of(), ExportFiles::positions), before);
+        Savepoint added = withNewStages(after, without);
+        Function<ExportFiles, StartPositions> offsets =
+                _ -> new StartPositions.AtOffsets(Map.of("in", Map.of(0, 7L), "rows", Map.of(0, 0L)), Map.of(), 0);
+
+        assertThat(isAdded("rows", added)).isTrue();
+        assertThat(isAdded("rows", write(after, without, Set.of(), offsets))).isTrue();
+        assertThat(isAdded("rows", write(after, export(added, after), Set.of(), offsets))).isFalse();
+        assertThat(isAdded("rows", write(after, "", Set.of(), offsets))).isFalse();
+    }
+
+    private static Job erasing(boolean hasErasure) {
+        Pipeline pipeline = new Pipeline();
+        var events = pipeline.from(timed("in")).keyBy(value -> value, Codecs.STRING, Codecs.STRING);
+        (hasErasure ? events.erasedBy(pipeline.table(timed("rows"))) : events)
+                .reduce("f", (_, value) -> value)
+                .to(OUT);
+        return pipeline.job();
+    }
+
+    private static boolean isAdded(String stage, Savepoint savepoint) {
+        return savepoint.inputs().stream()
+                .anyMatch(input -> input.stage().equals(stage) && input.past().hasBegun().equals(Optional.of(false)));
+    }
+
+    @Test
     void aKeptJoinCannotBeGivenANewTableButANewJoinCan() throws IOException {
         String export = exportOfAJoin();
         String withoutTheJoin = export.replaceAll("(?m)^.*\"type\":\"range\".*\"stage\":\"f\".*\n", "");
