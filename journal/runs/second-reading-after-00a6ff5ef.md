@@ -8,6 +8,8 @@ The reader is a model that wrote none of these. It judged them from their diffs 
 | `TimersAwaitEvidenceTest.theStatusNames…` (3c99d555c) | The expected failure of [SW1](../bugs/bug-SW1-a-commit-hides-an-earlier-stage.md) became an assertion, which lets a range in the middle wait for a commit. | As strict for the bug. The last range must name the earlier stage in all five looks, where one used to be enough. It is looser than the expected failure only for the range that has no timer. |
 | `DeduplicationTest.anUpgrade…` (343fdcae0) | It expects a refusal, where it expected that no repeat passes. | Accepted. The deleted ids are gone, so no answer is known for such a record. The cost is that the lateness cannot grow while that state is kept. |
 | `InputOutagesTest` (dc86350cc) | Elections moved to a class of their own, and one test is new. | As strict. Every earlier case keeps its numbers and its expected value. |
+| `SimLog.timeFollowers` (cb98ecfaf) | If the brokers are far away, the answer takes two or eight times that distance, in turn. | Stricter. It adds a delay that the real port has, and draws no dice. With near brokers it answers at once, as before. |
+| `released-api/api.txt` | One constructor of `api.spi.SentRecord` is no longer listed. | Accepted. That package said in the release that it is not for jobs, and may change. No page of the manual names the class. |
 
 ## The argument in FJ1
 [Its page](../bugs/bug-FJ1-stamps-overrule-a-growth-in-a-gap.md) says that nothing parts a new producer whose clock is behind from a sound one beside a producer that has not heard of the growth. That holds for plain and idempotent producers. The two logs can be equal in every offset, timestamp, id and sequence number. An id shows at most when its producer began, and the time of the growth would not help either, since the old producer may write to the old partition after it.

@@ -71,6 +71,23 @@ class GrownInputInAGapTest {
         assertRemindersHaveTheirPrices();
     }
 
+    /** At some of these moments a tick has the backlog's last events, and none follows it to show what the home partition then lacked. */
+    @ParameterizedTest
+    @ValueSource(ints = {30, 60, 90})
+    void alsoIfABacklogEndsInTheLastTickBeforeTheGap(int lastMillis) {
+        startReminding(false);
+        job.cluster.workers().forEach(Machine::kill);
+        job.rounds(1, () -> {
+            useBoth();
+            job.passMillis(lastMillis);
+            job.cluster.controllers().forEach(Machine::kill);
+        });
+
+        stopFor(() -> job.rounds(ROUNDS - 1, this::useBoth));
+
+        assertRemindersHaveTheirPrices();
+    }
+
     /** Nobody knows when it grew, so the new partition holds the watermark back until its first record. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

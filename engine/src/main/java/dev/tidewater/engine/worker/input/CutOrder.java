@@ -40,6 +40,12 @@ final class CutOrder {
             return seesLessThan(other) || (!other.seesLessThan(this) && window.byMillis() < other.window.byMillis());
         }
 
+        private boolean mayLieAGapBefore(Run other) {
+            return window.isGap()
+                    || other.window.isGap()
+                    || window.byMillis() + RecordWindow.WIDE_MILLIS < other.window.afterMillis();
+        }
+
         private boolean seesLessThan(Run other) {
             TableCut cut = window.cut();
             return other.window.cut().includes(cut) && !cut.includes(other.window.cut());
@@ -155,8 +161,9 @@ final class CutOrder {
                     heads.stream().filter(it -> it.source == earlier).findAny().orElse(null);
             // Ticks are worth reading only if the other's turn would do harm.
             boolean readsTicks = head != null && run.seesLessThan(head);
-            // In a gap, nothing shows the order of two partitions. It does not matter for keys that are only in one.
-            boolean searches = readsTicks && run.window.isGap();
+            // Nothing shows the order of two partitions in a gap, or just before one. It does not matter for keys that
+            // are only in one.
+            boolean searches = head != null && readsTicks && run.mayLieAGapBefore(head);
             if (searches) {
                 earlier.movedKeys.searchQueue(earlier.admittedUntil());
             }
