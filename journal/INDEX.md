@@ -164,6 +164,7 @@
 - [What the JVM and the scheduler take](decisions/the-jvms-share.md)
 - [The leader of thousands of workers](decisions/the-leader-of-thousands.md)
 - [The order of a row's changes](decisions/the-order-of-a-rows-changes.md)
+- [What the fixes after 47b3386f1 cost an ordinary event](decisions/the-ordinary-event.md)
 - [A table's past is recorded](decisions/the-past-of-a-table.md)
 - [The protocol's corner cases](decisions/the-protocols-corner-cases.md)
 - [A broadcast lookup goes by timestamps only when it is behind](decisions/the-time-of-a-broadcast-lookup.md)
@@ -212,6 +213,7 @@
 - [What the fixes after `6bfbb9f` cost](runs/cost-of-the-fixes.md)
 - [Benchmarks of builds up to `f82a90be`](runs/earlier-benchmarks.md)
 - [Scale, in builds before release 0.1](runs/earlier-scale.md)
+- [An event's cost, against 47b3386f1](runs/events-against-47b3386f1.md)
 - [Faults on separate machines](runs/faults-on-separate-machines.md)
 - [A fifth reading of the changes since `f82a90be`](runs/fifth-reading-after-f82a90be.md)
 - [The figures of 0.3.0](runs/figures-of-0.3.0.md)
@@ -864,6 +866,7 @@
 - [TF3b, TF4b. The trial of a serde passed keys whose order differs in each JVM](bugs/bug-TF3b-a-serdes-trial-proved-nothing.md)
 - [TF4. After three growths, `copy-unread --key-order partitions` still reordered the events of a few keys](bugs/bug-TF4-three-growths-and-few-keys.md)
 - [TF5. A missing primitive could be read as 0 if its class had a setter or a creator](bugs/bug-TF5-missing-primitive-beside-a-setter.md)
+- [TF5b. With keys from a registry, or in a join, a read cannot show that it has a client's write](bugs/bug-TF5b-registry-keys-name-an-internal-offset.md)
 - [TF6. An export could not be imported if one stage had abandoned a name that another keeps](bugs/bug-TF6-import-with-a-shared-abandoned-name.md)
 - [TF6b. Long map keys with a shared prefix exhaust the heap in a merge or a flush](bugs/bug-TF6b-a-merge-expands-a-whole-batch.md)
 - [TF7. A job from an imported export adopted a grown output unasked](bugs/bug-TF7-import-adopts-a-grown-output.md)
