@@ -12,7 +12,7 @@ The second growth mattered only because the job waited for `follow-input`, and s
 The range also looks for moved keys if the other record lies in a gap, or surely came over a second later. Nearer records go as they did before.
 
 ## What remains
-With that, the outside script passed twice. In a third run, on overloaded cores, 24 of one flow's 1,323 windows still had the rows of the gap's end. All were of the one key that had never left its home partition, so that source seems to have run ahead alone. The cause is not traced, and no test shows it yet.
+With that, the outside script passed twice. In a third run, on overloaded cores, 24 of one flow's 1,323 windows still had the rows of the gap's end. All were of the one key that had never left its home partition, so that source seems to have run ahead alone. The cause is not traced, and no test shows it. The same history gave no later row in 48 simulated runs with controllers that paused at random. An earlier script seemed to show it, but had only paused its own senders.
 
 ## A way around it
 Leave a controller running.
