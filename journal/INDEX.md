@@ -219,6 +219,7 @@
 - [The figures of 0.3.0](runs/figures-of-0.3.0.md)
 - [What the first job from outside ran into](runs/first-outside-job.md)
 - [A first reading of the manual](runs/first-reading-of-the-manual.md)
+- [The runs that came with the changes after 00a6ff5ef](runs/fixes-after-00a6ff5ef.md)
 - [The runs that came with the fixes after d566e0a1f](runs/fixes-after-d566e0a1f.md)
 - [A fourth reading of the changes since `f82a90be`](runs/fourth-reading-after-f82a90be.md)
 - [Hard moves on separate machines](runs/hard-moves-on-separate-machines.md)
@@ -441,6 +442,7 @@
 - [FR5b. A backdated change that follows within 20 ms can lose](bugs/bug-FR5b-two-ranges-race-with-a-rows-changes.md)
 - [FT2. Imported held records came after their keys' later events](bugs/bug-FT2-imported-held-records-come-late.md)
 - [FT2b. A new input's lookup behind a `keyBy` stops for `order-join`](bugs/bug-FT2b-a-new-flow-inherits-a-tables-past.md)
+- [FT3. A serde that does not sort passes its trial if a key's accessor copies a set of enums](bugs/bug-FT3-an-accessor-copies-enums.md)
 - [FT4b. If a grown input's backlog runs into a gap, the gap's windows get later rows](bugs/bug-FT4b-the-last-tick-before-a-gap.md)
 - [FY2. A hand-written stage waits at a key's unread field even if it uses neither the key nor state](bugs/bug-FY2-a-stateless-function-waits-at-a-key.md)
 - [FY5. If the workers are upgraded before the controllers, a later change of a JSON key's bytes is not refused](bugs/bug-FY5-no-prints-if-workers-are-upgraded-first.md)

@@ -14,9 +14,9 @@ Two outputs that both lack the pair are equal, whatever the serializer does with
 ## Fix
 A trial counts only if each element of the pair changes the bytes, and each of a map's values is tried. A key whose map is left out altogether passes, and proves nothing for later keys. `KeyParts` also looks at what a collection's accessor returns.
 
-**FT3**, found in an outside test of 7ed8bc4dd, was a hole in that. A trial counted if any of the key's collections had two orders. With enums only the field had, while the accessor's `Set.copyOf` had one, so the serializer seemed to sort. Now every copy whose order is unstable must have had two. The price: if no two of the constants collide, such a key waits even behind a serializer that sorts, as it did already when the constructor made the copy.
+An accessor that copies enums still passes, which is [FT3](bug-FT3-an-accessor-copies-enums.md).
 
 **What stays.** A copy that the serializer makes by itself cannot be seen from outside. Within one JVM it behaves like a `HashMap`, whose order every JVM shares. It belongs with [CT4b](bug-CT4b-a-serdes-map-in-two-orders.md).
 
 ## Test
-`SerdeKeysTest.labelsThatTheSerializerLeavesOutProveNothing`, `aCopyThatAnAccessorMakesIsFound` and `alsoIfItHoldsEnums`.
+`SerdeKeysTest.labelsThatTheSerializerLeavesOutProveNothing` and `aCopyThatAnAccessorMakesIsFound`.

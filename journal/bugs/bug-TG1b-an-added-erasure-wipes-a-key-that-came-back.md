@@ -21,5 +21,7 @@ A key that has state while its table loads got that state before the erasure. No
 
 **What stays.** A `joinAsOf` refuses rows from behind its watermark, so an import does not load a table that feeds one as well. If that import's state is ahead of its watermark, a deletion between the two still erases.
 
+**FU3.** The first cure of that marked a table as added only with `--start exported`. An outside test of 440d74830 gave a file of offsets, and TG1b was back. The code that wrote the export now tells in that case. `ImportedFieldsTest.aTableCountsAsAddedIfTheExportedJobLackedItWhateverGivesTheOffsets` shows it.
+
 ## Test
 `AddedErasureTest.theSameHoldsIfTheCountHadNoEventTime`, `alsoIfAQuietPartitionKeepsTheWatermarkBehindTheDeletion`, and `ImportedErasureTest`.

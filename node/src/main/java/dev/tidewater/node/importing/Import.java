@@ -291,8 +291,9 @@ public final class Import {
     private Savepoint finish(Source source, StartPositions start) {
         List<JobSchema> schemas =
                 EarlierWriters.with(Code.of(plan.job(), "", List.of()).schema(), source.writers(), stages.values());
-        List<Savepoint.Input> inputs =
-                stages.values().stream().map(stage -> inputOf(stage, source, start)).toList();
+        List<Savepoint.Input> inputs = stages.values().stream()
+                .map(stage -> inputOf(stage, source, start))
+                .toList();
         requireSoundGraph(source, start);
         SstSorter.Uploader uploader = upload -> uploads.submit(0, upload::run);
         Map<Integer, List<Checkpoint>> parts = new ConcurrentHashMap<>();
@@ -373,7 +374,8 @@ public final class Import {
         JobSchema own = JobSchema.of(plan.job(), List.of());
         return !source.writers().isEmpty()
                 && source.writers().stream()
-                        .noneMatch(writer -> KeyLayouts.relaidAs(own, writer).stageNames().contains(stage.name()));
+                        .noneMatch(writer ->
+                                KeyLayouts.relaidAs(own, writer).stageNames().contains(stage.name()));
     }
 
     private LongSummaryStatistics watermarksOf(String name, StartPositions start) {

@@ -413,14 +413,16 @@ class ImportedFieldsTest {
     void aTableCountsAsAddedIfTheExportedJobLackedItWhateverGivesTheOffsets() throws IOException {
         Job before = erasing(false);
         Job after = erasing(true);
-        String without = export(write(before, range("in", 0, 0) + range("f", 0, 0), Set.of(), ExportFiles::positions), before);
+        String without =
+                export(write(before, range("in", 0, 0) + range("f", 0, 0), Set.of(), ExportFiles::positions), before);
         Savepoint added = withNewStages(after, without);
         Function<ExportFiles, StartPositions> offsets =
                 _ -> new StartPositions.AtOffsets(Map.of("in", Map.of(0, 7L), "rows", Map.of(0, 0L)), Map.of(), 0);
 
         assertThat(isAdded("rows", added)).isTrue();
         assertThat(isAdded("rows", write(after, without, Set.of(), offsets))).isTrue();
-        assertThat(isAdded("rows", write(after, export(added, after), Set.of(), offsets))).isFalse();
+        assertThat(isAdded("rows", write(after, export(added, after), Set.of(), offsets)))
+                .isFalse();
         assertThat(isAdded("rows", write(after, "", Set.of(), offsets))).isFalse();
     }
 
@@ -435,7 +437,8 @@ class ImportedFieldsTest {
 
     private static boolean isAdded(String stage, Savepoint savepoint) {
         return savepoint.inputs().stream()
-                .anyMatch(input -> input.stage().equals(stage) && input.past().hasBegun().equals(Optional.of(false)));
+                .anyMatch(input ->
+                        input.stage().equals(stage) && input.past().hasBegun().equals(Optional.of(false)));
     }
 
     @Test

@@ -113,7 +113,7 @@ public record KeyLayouts(
     }
 
     /** The graph that an export's code would have had with the fronts of the code that imports it. */
-    static JobSchema relaidAs(JobSchema importing, JobSchema writer) {
+    public static JobSchema relaidAs(JobSchema importing, JobSchema writer) {
         List<JobSchema.StageSchema> stages = new ArrayList<>(writer.stages());
         for (JobSchema.StageSchema was : writer.stages()) {
             Optional<JobSchema.StageSchema> now = importing.stageNamed(was.name());
