@@ -33,8 +33,7 @@ final class StartsWithNewStages implements StartPositions {
     @Override
     public Savepoint.Input inputOf(StageLayout stage) {
         if (!exported.goesOn(stage.stage())) {
-            Savepoint.Input input = added().inputOf(stage);
-            return stage.stage().readsVersions() ? input.withPast(input.past().withBegun(false)) : input;
+            return added().inputOf(stage);
         }
         Savepoint.Input input = exported.inputOf(stage);
         boolean hasItsTables = job.stages().stream()
