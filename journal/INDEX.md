@@ -444,6 +444,7 @@
 - [FT2b. A new input's lookup behind a `keyBy` stops for `order-join`](bugs/bug-FT2b-a-new-flow-inherits-a-tables-past.md)
 - [FT3. A serde that does not sort passes its trial if a key's accessor copies a set of enums](bugs/bug-FT3-an-accessor-copies-enums.md)
 - [FT4b. If a grown input's backlog runs into a gap, the gap's windows get later rows](bugs/bug-FT4b-the-last-tick-before-a-gap.md)
+- [FU4. An import with `--start latest` never reads the table of an erasure that it adds](bugs/bug-FU4-latest-passes-over-an-added-erasures-table.md)
 - [FY2. A hand-written stage waits at a key's unread field even if it uses neither the key nor state](bugs/bug-FY2-a-stateless-function-waits-at-a-key.md)
 - [FY5. If the workers are upgraded before the controllers, a later change of a JSON key's bytes is not refused](bugs/bug-FY5-no-prints-if-workers-are-upgraded-first.md)
 - [FY8. The check of a key's unread fields blocked two kinds of sound job](bugs/bug-FY8-the-check-of-key-fields-blocks-sound-jobs.md)

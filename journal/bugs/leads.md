@@ -83,3 +83,4 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - In the same test, an import that added a join gave its backlog the latest rows, 236 of 360, in one run.
 - By reading, a function that catches `Throwable` around a read of state, and tries again without end, would loop. The engine unwinds a call by a throw, and now does so at most early misses too.
 - `simulate --job TWINS --trait LOOKUP_BY_A_TIMER --seed 415` fails alike on 00a6ff5ef and after its fixes. At level 2, an event of the first backlog sees a broadcast row from 6.6 s later. Probably a window's timer saw the latest table, as it may at that level, and raised its key's floor, which `RowRules` does not allow for. It was not traced.
+- With Parallel as its collector and a heap of 256 MB, 95% of a busy worker's collections are full ones, against 14% on 47b3386f1. The new limit on the young generation may be the cause.

@@ -26,6 +26,7 @@ import dev.tidewater.api.flow.Windows;
 import dev.tidewater.api.spi.PaneSpans;
 import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.codecs.ProtobufCodec;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
@@ -652,6 +653,20 @@ class ImportedFieldsTest {
                 .join("g", joining.table(timed("other")), (value, _) -> value)
                 .to(OUT);
         assertThat(startOfOther(joining.job(), export)).isEqualTo(2);
+    }
+
+    @Test
+    void latestStillLoadsTheTableOfAnErasureThatTheImportAdds() throws IOException {
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(timed("in"))
+                .keyBy(value -> value, Codecs.STRING, Codecs.STRING)
+                .<String>process("f", (_, _, _, _) -> {})
+                .to(OUT);
+        Job before = pipeline.job();
+        String lines = range("in", 0, 0) + range("f", 0, 0) + timer("a");
+        long start = startOfOther(erasing(), export(write(before, lines, Set.of(), ExportFiles::positions), before));
+
+        KnownBug.expectFailure("FU4", "9L", () -> assertThat(start).isEqualTo(2));
     }
 
     @Test
