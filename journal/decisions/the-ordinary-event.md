@@ -2,7 +2,7 @@
 
 Many fixes of wrong answers had added work to the path of events, and none had been timed. Stages behind a `keyBy` note each sender's key and offset, joins and lookups go by ticks,
 timers wait for their input, and each fetched batch notes its producer. **We expected to find a regression and mend it, and found none that shows above the noise.**
-[The runs](../runs/events-against-47b3386f1.md) have every figure. No frame of those fixes is among the large ones in a profile of the two-stage job, or of four patterns with timers.
+[The runs](../runs/events-against-47b3386f1.md) have every figure. Profiles of the two-stage job, and of four patterns with timers, show no large part that we could trace to those fixes.
 
 ## Where the time goes
 This is one worker of `367eede87` with the plain job and 200,000 meters, on four cores of a busy machine, which it shared with its broker and its load. The profiler adds a little.

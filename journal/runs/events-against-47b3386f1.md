@@ -2,6 +2,37 @@
 Old and new ran in turn, the older first, three times each, on a virtual AMD EPYC machine of 32 cores that ran nothing else. The loads of one comparison ran side by side, each on its own cores, under the newer build's benchmark.
 Seeds were new, and **every answer was right**, but the patterns do not check theirs. Figures are in the order of the runs. [`bench/event-cost`](../../bench/event-cost) has each load's options.
 
+## With all the work on speed
+New is `440d74830`. **Draining and failovers are no slower, and an event that misses the cache costs a fifth less.** The host withheld 8 processor-seconds in the second new run, and about 1 in the others.
+
+    bench/event-cost TREE bundled plain failover misses
+
+| | 47b3386f1 | 440d74830 |
+| --- | --- | --- |
+| the bundled job, draining, µs an event | 6.6; 6.8; 6.6 | 6.4; 6.6; 6.0 |
+| at 15,000 events/s | 16.5; 18.0; 19.1 | 18.6; 17.0; 18.9 |
+| the plain job, draining | 8.3; 7.5; 7.9 | 8.1; 8.2; 7.9 |
+| at 15,000 events/s | 17.8; 18.8; 18.7 | **20.6; 18.9; 20.1** |
+| misses on a fast clock | 52.0; 54.9; 53.2 | 44.8; 41.8; 41.7 |
+| misses under bursts | 30.6; 31.4; 28.9 | 25.8; 24.8; 23.2 |
+| the longest wait after a kill, ms | 599; 670; 559 | 609; 542; 492 |
+
+The killed worker was one of three, which had 100,000 meters with a week of history and took 45,000 events a second.
+
+The plain job seemed 7% dearer at the steady rate, and we suspected [the collector's new options](../decisions/the-jvms-share.md). So we held the rate for 50 s instead of 25, ran that job twice, and a third time with the `conf/worker.options` of 47b3386f1.
+The host withheld 10 processor-seconds in the second new run, which is the worst in every row, and at most 2 in the others.
+
+| µs an event | draining: 47b3386f1 | 440d74830 | at 15,000 events/s: 47b3386f1 | 440d74830 |
+| --- | --- | --- | --- | --- |
+| the bundled job | 6.8; 7.3; 7.6 | 6.1; 7.6; 6.9 | 16.8; 16.4; 17.8 | 16.3; 18.9; 16.5 |
+| the plain job | 8.7; 9.0; 9.4 | 7.8; 9.0; 8.2 | 18.2; 18.7; 18.5 | 17.5; 20.1; 17.7 |
+| the same again | 8.7; 9.6; 9.3 | 8.4; 9.2; 8.3 | 18.1; 18.3; 19.7 | 17.1; 19.6; 17.5 |
+| the same with the old options | 8.4; 9.5; 10.4 | 9.1; 9.7; 9.1 | 18.0; 18.3; 19.0 | 17.9; 20.6; 18.3 |
+| with `--accounts` | 15.9; 18.2; 17.4 | 15.5; 18.0; 15.6 | 30.1; 29.6; 31.8 | 29.1; 35.1; 30.9 |
+
+**The 7% did not repeat, and the suspicion was wrong.** By the medians the new build was now 4% cheaper, and in each run it cost more with the old options than with its own. We take the steady rate to be unchanged.
+[The benchmarks](../../docs/benchmarks.md#the-cost-of-an-event) have these longer runs. Their earlier table, of `b45f594d4` on eight cores with files in memory, is in [the figures of 0.3.0](figures-of-0.3.0.md#the-cost-of-an-event).
+
 ## After the fixes of wrong answers
 New is `367eede87`, and the old tree was given its `bench/patterns`. All 32 cores were in use. The host withheld 12, 1 and 13 processor-seconds in the old runs, and 7, 0 and 0 in the new.
 
@@ -34,7 +65,7 @@ New is `367eede87`, and the old tree was given its `bench/patterns`. All 32 core
 The host favoured the new build, so these runs could hide a cost of up to a tenth. The patterns keep Kafka in memory, in one partition, and their tables hardly change. Joins of two tables are newer than 47b3386f1, and were left out.
 
 ## After the first work on misses and moves
-New is `5445afdfe` with [the changes to timers](../decisions/the-ordinary-event.md#timers). The host withheld at most 2 processor-seconds in a run. Here the worker of `misses` shared its core with the load.
+New is `5445afdfe` with [the changes to timers](../decisions/the-ordinary-event.md#timers). The host withheld at most 2 processor-seconds in a run. Here `misses` had only four cores, and its load was not kept off the worker's.
 
     bench/event-cost TREE bundled plain failover misses
 
