@@ -1,6 +1,6 @@
 # K46. The promise of 500 ms was missed in recorded runs, and at 2 TB
 
-**Open.** Rank 3, broken promise. A rescale may add more than 500 ms to p99. On two-core workers [a rescale has added up to 13 s](../../docs/benchmarks.md#rescales) under bills or bursts, mostly when a worker was short of processor time. A grow soon after a start has added 1 s on one core. A drain on SIGTERM to a cold spare has added 1.5 s. Leave cores and bandwidth to spare, and measure your own job at its size.
+**Open.** Rank 3, broken promise. A rescale may add more than 500 ms to p99. On two-core workers [a rescale has added up to 27 s](../../docs/benchmarks.md#rescales) under bills or bursts, mostly when a worker was short of processor time. It has added up to 149 s when nearly every reading opened a new quarter hour. A grow soon after a start has added 1 s on one core. A drain on SIGTERM to a cold spare has added 1.5 s. Leave cores and bandwidth to spare, and measure your own job at its size.
 
 ## How it showed
 Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
@@ -20,6 +20,7 @@ Turns were the suspect. [A comparison on one machine](../runs/with-and-without-t
 Profiles put a grow's first second down to misses, cold code and briefs. Spares now [warm up their Kafka client](../decisions/cold-workers.md#the-kafka-adapter).
 Copies now [take only idle time, or a small fixed share](../decisions/copies-in-idle-time.md), and a stopping worker [stays while events fetch from it](../decisions/a-drain-that-stays.md).
 [A miss in a move](../decisions/a-miss-in-a-move.md) has since become cheaper, and a receiver shares its first delay among all its ranges.
+At one worker's true share, [a move now costs a worker a sixth to a quarter less](../runs/the-cost-of-a-miss.md#after), but only 7 of 24 hard rescales kept the limit on noisy hosts. That page lists [what stands in the way](../runs/the-cost-of-a-miss.md#what-stands-in-the-way).
 
 ## Test
 `BusyShrinkTest.soDoesOneThatLeavesThemAFifthOfTheirTime` is expected to fail. In the simulator, eight workers shrink to five that are 80% busy with bills, and a fetch costs each end as much as a bill.
