@@ -43,6 +43,12 @@ final class MendSimulation extends StormSimulation {
         mender.audit(new Patience(world, cluster, 60 * Timeline.SECONDS, 250 * Timeline.MILLIS), _ -> true);
     }
 
+    /** State with a time to live blocks a worker whose clock is wrong, so that fault must end too. */
+    @Override
+    void sendLast() {
+        cluster.machines().forEach(machine -> machine.loop().setWallSkewMillis(0));
+    }
+
     @Override
     void sendBurst() {
         for (int left = dice.between(1, 7); left > 0; left--) {

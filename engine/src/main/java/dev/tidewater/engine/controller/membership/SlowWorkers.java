@@ -327,13 +327,17 @@ final class SlowWorkers {
         return state.epochStatesOf(member.term()).anyMatch(epoch -> !epoch.isCurrent() || !heartbeats.hasLanded(epoch));
     }
 
-    /** While state arrives, calls cost more than they will. */
+    /** While state arrives, calls cost more than they will. Behind an output that refuses results, any machine is late. */
     private Optional<SlowProcessors.Worker> workOf(Member member) {
         List<EpochState> epochs =
                 state.epochStatesOf(member.term()).filter(EpochState::isCurrent).toList();
         if (epochs.isEmpty()
                 || state.isOfFormerGraph(member.term())
-                || !epochs.stream().allMatch(heartbeats::hasLanded)) {
+                || !epochs.stream().allMatch(heartbeats::hasLanded)
+                || heartbeats
+                        .reportOf(member.term())
+                        .filter(Report::outputRefused)
+                        .isPresent()) {
             return Optional.empty();
         }
         List<SlowProcessors.Share> shares = new ArrayList<>();
