@@ -787,6 +787,7 @@
 - [SK1. A misplaced record holds up its range while an unrelated broker is silent](bugs/bug-SK1-misplaced-record-waits-for-a-silent-broker.md)
 - [SK2. After two elections, the failover of a machine that stays off waits though nothing was lost](bugs/bug-SK2-machine-that-stays-off-after-two-elections.md)
 - [SK3. A sound record could be rejected when only one broker knew of a growth](bugs/bug-SK3-sound-record-rejected-on-the-word-of-laggards.md)
+- [SO1. A worker that had waited for a refusing output was replaced as slow](bugs/bug-SO1-a-refusing-output-makes-a-worker-look-slow.md)
 - [ST1. A spreadsheet's offsets were misread](bugs/bug-ST1-offsets-from-a-spreadsheet.md)
 - [ST1b. With repeating timers, a slightly full worker processed no event at all](bugs/bug-ST1b-starved-by-timers.md)
 - [ST2. When keys are hot in turn, the controller stops cutting them out](bugs/bug-ST2-hot-keys-in-turn.md)

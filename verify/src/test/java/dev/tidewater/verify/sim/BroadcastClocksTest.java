@@ -188,27 +188,34 @@ class BroadcastClocksTest extends StagedPrices {
 
     @Test
     void aShortGapInTheTicksBoundsWhatAWrongClockCanMiss() {
-        sendInAShortGap(0, 8_000);
+        sendInAShortGap(0, 8_000, 0);
 
         assertHealthyWith(2L);
     }
 
     @Test
     void anEventThatIsStampedAheadSeesNoChangeFromAfterItsGap() {
-        sendInAShortGap(0, -20_000);
+        sendInAShortGap(0, -20_000, 0);
 
         assertHealthyWith(2L);
     }
 
     @Test
     void anEventInAGapSeesAnEarlierChangeThatIsStampedAhead() {
-        sendInAShortGap(-4_000, 0);
+        sendInAShortGap(-4_000, 0, 0);
+
+        assertHealthyWith(2L);
+    }
+
+    @Test
+    void anEventInAGapSeesNoChangeFromAfterItThatIsStampedBack() {
+        sendInAShortGap(0, -1_000, 20_000);
 
         assertHealthyWith(2L);
     }
 
     /** The price is 2 before the gap, and 3 after it. Some row must change within it, or its two ends would be one cut. */
-    private void sendInAShortGap(long changeAgeMillis, long eventAgeMillis) {
+    private void sendInAShortGap(long changeAgeMillis, long eventAgeMillis, long laterChangeAgeMillis) {
         during(Outage.PAUSE, () -> {
             pass(10);
             write(ROWS, "key", "2", changeAgeMillis);
@@ -219,7 +226,7 @@ class BroadcastClocksTest extends StagedPrices {
             price("other", "9");
             wakes.forEach(Runnable::run);
             pass(5);
-            price("key", "3");
+            write(ROWS, "key", "3", laterChangeAgeMillis);
         });
     }
 

@@ -27,6 +27,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every sender and every clock is sound, so the job must go on with no operator. */
@@ -135,16 +136,17 @@ class NeedlessQuestionsTest {
         assertThat(problemsAfterAnOutageOf(200)).isEmpty();
     }
 
-    /** The row's three minutes are over when Kafka returns, and the event comes only later. */
-    @Test
-    void anEventThatWasKeptThroughItGetsTheRowOfItsTime() {
+    /** The row's three minutes are over when Kafka returns, or soon after, and the event comes only later. */
+    @ParameterizedTest
+    @CsvSource({"240, 8", "170, 20"})
+    void anEventThatWasKeptThroughItGetsTheRowOfItsTime(int outageSeconds, int secondsToReconnect) {
         Joining job = new Joining();
         long sentMillis = job.nowMillis();
         job.passMillis(100);
         job.write(ROWS, "key", "second");
         job.passMillis(200);
-        job.cutOffKafkaFor(240);
-        job.pass(8);
+        job.cutOffKafkaFor(outageSeconds);
+        job.pass(secondsToReconnect);
         job.deliverEventOf(sentMillis);
 
         assertThat(job.problemsAtLast()).isEmpty();
