@@ -422,6 +422,7 @@
 - [F7. A partition gives no results while the job is called healthy](bugs/bug-F7-healthy-while-an-output-hangs.md)
 - [F8. A worker that cannot reach Kafka or the store is given work](bugs/bug-F8-work-for-a-worker-that-is-cut-off.md)
 - [F9. While any partition of any output is offline, a worker that joins processes nothing](bugs/bug-F9-joining-while-an-output-is-offline.md)
+- [FB1. The chaos test damaged a repaired object when it ended its flipped bits](bugs/bug-FB1-ending-a-fault-damaged-a-repaired-object.md)
 - [FC3. A leader that dies in a savepoint can stop a job for several timeouts](bugs/bug-FC3-a-leader-that-dies-in-a-savepoint-stops-the-job.md)
 - [FC4. A backdated change beats a later one if it is read last](bugs/bug-FC4-a-backdated-change-wins-if-it-is-read-last.md)
 - [FJ1. Across a growth in a gap, a sender's last change loses if its timestamp goes back](bugs/bug-FJ1-stamps-overrule-a-growth-in-a-gap.md)

@@ -21,6 +21,7 @@ No outside test has tried the fixes of TE2b, TE6b, GT1, SW1, TF7b, FT2b, FT4b or
 | Most tests, on a556b636d | `LEDGER`, seed 1373: a worker was on probation at rest. | [SO1](../bugs/bug-SO1-a-refusing-output-makes-a-worker-look-slow.md) is fixed. |
 | The same | `MENDS`, seed 54: a mend got no verdict. | A worker's clock was still wrong after the storm, which blocks state with a time to live. The simulation now sets the clocks right when its faults stop, as the others do. That change had no second reader. |
 | The same | Two planted bugs were not caught: `give-a-record-a-cut-from-after-its-gap` and `sweep-rows-as-soon-as-an-outage-ends`. | Their tests no longer met them. Each has a new case, and the old ones stay. |
+| All tests, on dcf8235e4 | `ChaosIT`'s short storm: a run had no good copy left, and one partition stopped. | The test itself had damaged a repaired object, which is [FB1](../bugs/bug-FB1-ending-a-fault-damaged-a-repaired-object.md). |
 | The lint, on 440d74830 | A parameter's type | Fixed. |
 | `SCANS`, seed 1, and `LEDGER`, seed 109 with a move's new paths forced on | A read seemed to have too many events. | The answers were right. The checker did not know that a read now names a key's new partition. [A second reader](second-reading-after-00a6ff5ef.md) accepted its change. Seed 109 was not run again. |
 | `TWINS`, seed 322 | [TE1b](../bugs/bug-TE1b-a-straggler-spoils-a-gap.md)'s first fix did nothing after a restore. | Fixed. |

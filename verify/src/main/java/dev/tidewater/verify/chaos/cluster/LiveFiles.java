@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -25,35 +27,39 @@ final class LiveFiles {
                 : Stream.of(children).flatMap(child -> child.isDirectory() ? under(child) : Stream.of(child));
     }
 
-    /** Flips a few bits in about half the files, and returns what flips them back. */
+    /** Flips a few bits in about half the files, and returns what flips them back. That spares a file which has been uploaded again meanwhile. */
     static Repair flipBits(Path directory, RandomGenerator random) throws IOException {
-        List<Repair> flips = new ArrayList<>();
+        List<Repair> flipsBack = new ArrayList<>();
         for (File file :
                 under(directory.toFile()).filter(_ -> random.nextBoolean()).toList()) {
             long length = file.length();
             for (int i = 0; i < FLIPS_PER_FILE && length > 0; i++) {
                 long bit = random.nextLong(length * Byte.SIZE);
-                flips.add(() -> flip(file.toPath(), bit));
+                flip(file.toPath(), bit, _ -> true)
+                        .ifPresent(damaged -> flipsBack.add(() -> {
+                            var _ = flip(file.toPath(), bit, found -> found == damaged);
+                        }));
             }
         }
-        Repair flipAll = () -> {
-            for (Repair flip : flips) {
-                flip.run();
+        return () -> {
+            for (Repair flipBack : flipsBack.reversed()) {
+                flipBack.run();
             }
         };
-        flipAll.run();
-        return flipAll;
     }
 
-    private static void flip(Path file, long bit) throws IOException {
+    /** Returns the byte that it has written, if any. */
+    private static OptionalInt flip(Path file, long bit, IntPredicate mayChange) throws IOException {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             ByteBuffer one = ByteBuffer.allocate(1);
-            if (channel.read(one, bit / Byte.SIZE) == 1) {
-                one.put(0, (byte) (one.get(0) ^ (1 << (bit % Byte.SIZE))));
-                channel.write(one.flip(), bit / Byte.SIZE);
+            if (channel.read(one, bit / Byte.SIZE) != 1 || !mayChange.test(one.get(0))) {
+                return OptionalInt.empty();
             }
+            one.put(0, (byte) (one.get(0) ^ (1 << (bit % Byte.SIZE))));
+            channel.write(one.flip(), bit / Byte.SIZE);
+            return OptionalInt.of(one.get(0));
         } catch (NoSuchFileException _) {
-            // There is nothing left to damage or mend.
+            return OptionalInt.empty();
         }
     }
 }
